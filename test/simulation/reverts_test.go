@@ -29,6 +29,7 @@ var revertProfiles = map[string]string{
 	"stop-in-membership-entry":           "membership-stops",
 	"sender-term":                        "stalled-new-leader",
 	"install-after-fence":                "rollbacks",
+	"uncommitted-snapshot":               "overtaken-snapshot",
 }
 
 func replaceText(path, original, replacement string) []overlay.Patch {

@@ -52,6 +52,8 @@ type machine struct {
 	// mayBeDamaged allows the node to report that its data is damaged or out of date.
 	mayBeDamaged         bool
 	isLeaving, isRemoved bool
+	// hasNormalThresholds exempts the node from settings.hasSmallThresholds, so that it keeps its log.
+	hasNormalThresholds bool
 }
 
 // process is one run of a node.

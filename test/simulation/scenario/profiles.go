@@ -17,6 +17,7 @@ type profile struct {
 
 func getProfiles() map[string]profile {
 	runOnce := func(s *settings) { s.nodeCount, s.replicaCount, s.faultPhaseDuration = 3, 3, time.Second }
+	truncateSoon := func(s *settings) { runOnce(s); s.shardCount, s.rateDivisor, s.hasMinimalThresholds = 1, 20, true }
 	return map[string]profile{
 		"mixed-copies":  {func(s *settings) { s.faultInterval, s.triggerShare = time.Minute, 0 }, (*cluster).restoreMixedCopy},
 		"splits":        {adjustSettings: func(s *settings) { s.nodeCount, s.replicaCount, s.focus = 3, 3, "split" }},
@@ -25,7 +26,11 @@ func getProfiles() map[string]profile {
 			func(s *settings) { runOnce(s); s.hasSmallThresholds = false }, (*cluster).stopDuringMembershipChanges,
 		},
 		"stalled-new-leader": {runOnce, (*cluster).stallNewLeaderBeforeSnapshot},
-		"rollbacks":          {adjustSettings: func(s *settings) { s.endsWithRollback, s.faultPhaseDuration = true, time.Second }},
+		"rollbacks": {adjustSettings: func(s *settings) {
+			truncateSoon(s)
+			s.endsWithRollback, s.electsDuringInstalls = true, true
+		}},
+		"overtaken-snapshot": {truncateSoon, (*cluster).overtakeSnapshotWithEntries},
 	}
 }
 

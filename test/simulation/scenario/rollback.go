@@ -29,6 +29,9 @@ func (c *cluster) rollBackMajority() {
 	c.isOutsideFaultModel = true
 	c.maxFaultDuration, c.triggerShare, c.triggeredFaultProbability = returnDuration, 0.01, 0.7
 	c.minimizeThresholds()
+	if c.electsDuringInstalls {
+		c.electDuringInstalls(outdated)
+	}
 	for range rollbackCount {
 		c.logEvent("OPERATION roll back %s while %v lag and %v are down", outdated[0], outdated[1:], witnesses)
 		restartOutdated, restartWitnesses := applyToEach(outdated, killNode), applyToEach(witnesses, killNode)
@@ -40,6 +43,7 @@ func (c *cluster) rollBackMajority() {
 		time.Sleep(drawLogUniform(4*time.Second, 8*time.Second))
 		c.absentMachines = nil
 		c.focus = chooseOne("apply", "install", "install") // A node that returns causes these events.
+		c.faults.isSuspended = c.electsDuringInstalls && isChosen(0.75)
 		c.startFaults(returnDuration)
 		restartWitnesses()
 		time.Sleep(returnDuration)

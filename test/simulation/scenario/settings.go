@@ -31,6 +31,8 @@ type settings struct {
 	hasMinimalThresholds bool
 	// losesMajority adds loseMajority to the operations, and endsWithRollback rollBackMajority to the end.
 	losesMajority, endsWithRollback bool
+	// electsDuringInstalls adds electDuringInstalls to rollBackMajority.
+	electsDuringInstalls bool
 	// outdatesDisks adds runOnOutdatedDisk to the operations.
 	outdatesDisks bool
 	// usesText sets Driver.UsesText, and adds rebuilds of the text index.
@@ -81,6 +83,9 @@ func drawSettings() settings {
 func (c *cluster) drawThreshold(normal, minimum int64) int64 {
 	minimum = max(minimum, 1)
 	if !c.hasSmallThresholds || minimum >= normal {
+		return normal
+	}
+	if m := c.findCurrentMachine(); m != nil && m.hasNormalThresholds {
 		return normal
 	}
 	if c.hasMinimalThresholds {
