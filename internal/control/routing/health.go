@@ -21,8 +21,9 @@ const (
 	suspectInterval, suspectProbeSpacing = 500 * time.Millisecond, 25 * time.Millisecond
 	// probeTimeout is how long a live node may take to send its report.
 	probeTimeout = time.Second
-	// reportInterval is the least time between background requests for one node's report.
-	reportInterval = 50 * time.Millisecond
+	// The time between background requests for one node's report doubles from the minimum to the maximum,
+	// because an election after a crash takes a few milliseconds. It starts again after probeTimeout without a request.
+	minReportInterval, maxReportInterval = 4 * time.Millisecond, 50 * time.Millisecond
 )
 
 // clockOrigin is far enough back that a zero timestamp is never recent.
@@ -50,11 +51,22 @@ type nodeHealth struct {
 	// lastLeaderReply is the time of the last reply to CallLeader, and lastReport that of the last reply to a probe.
 	lastLeaderReply, lastReport timestamp
 	reportPending               atomic.Bool
+	// refreshInterval and lastRefresh belong to the goroutine that has set reportPending.
+	refreshInterval time.Duration
+	lastRefresh     time.Time
 	// stepPending is set during the one step that stepShardIfResponsive allows.
 	stepPending atomic.Bool
 	// latency is a moving average of read calls in nanoseconds. Concurrent updates
 	// may overwrite each other, which only drops a sample.
 	latency atomic.Int64
+}
+
+func (h *nodeHealth) advanceRefreshInterval() time.Duration {
+	if time.Since(h.lastRefresh) > probeTimeout {
+		h.refreshInterval = 0
+	}
+	h.refreshInterval, h.lastRefresh = min(max(2*h.refreshInterval, minReportInterval), maxReportInterval), time.Now()
+	return h.refreshInterval
 }
 
 func (h *nodeHealth) isDegraded() bool { return h.isSlow.Load() || h.isRecovering.Load() }
@@ -151,7 +163,7 @@ func (r *Router) RefreshShard(shard *Shard) {
 		if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
 			r.probes.Start(func(ctx context.Context) {
 				r.fetchReport(ctx, node)
-				concurrent.Sleep(ctx, reportInterval)
+				concurrent.Sleep(ctx, health.advanceRefreshInterval())
 				health.reportPending.Store(false)
 			})
 		}
