@@ -29,6 +29,8 @@ type electionState struct {
 	rejectionTick int64
 	// transferRequest is the last MsgTimeoutNow.
 	transferRequest *raftpb.Message
+	// ignoredPreVote is a MsgPreVote of this tick that Raft has ignored, because this replica had a leader.
+	ignoredPreVote *raftpb.Message
 }
 
 // getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
@@ -68,9 +70,17 @@ func (r *Replica) scheduleFirstCampaign() {
 	}
 }
 
+// handleStreamClosed starts the first campaign before the next tick, which repeats it.
+// Its request can reach a voter just before that voter's own stream from the leader closes.
 func (r *Replica) handleStreamClosed(node transport.NodeID) {
-	if !r.isLeader() && r.findRoute(r.softState.Lead) == node {
-		r.suspectLeader()
+	if r.isLeader() || r.findRoute(r.softState.Lead) != node {
+		return
+	}
+	isFirst := r.getVoterRank(r.softState.Lead) == 0
+	if r.suspectLeader(); isFirst {
+		r.campaignEarly()
+	} else if request := r.election.ignoredPreVote; request != nil {
+		r.handleRaftMessage(Received{Message: Message{Raft: request}})
 	}
 }
 
@@ -119,6 +129,7 @@ func (r *Replica) isAwaitingVoteSyncs() bool {
 
 func (r *Replica) tickFollower() {
 	hasLeader, elapsed := r.softState.Lead != raft.None, r.countTicksSince(r.election.startTick)
+	r.election.ignoredPreVote = nil
 	switch {
 	case r.isElectionSuspended():
 	case hasLeader && r.countTicksSince(r.election.leaderTick) >= ElectionTicks:

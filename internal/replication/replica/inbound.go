@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -71,6 +72,8 @@ func (r *Replica) handleRaftMessage(e Received) {
 		r.cause = causeAcknowledgment
 	case e.Message.Kind == KindCommitNotice:
 		r.cause = causeCommitNotice
+	case m.GetType() == raftpb.MsgPreVote && r.softState.Lead != raft.None:
+		r.election.ignoredPreVote = m
 	}
 	r.stepRaft(m)
 }

@@ -163,8 +163,28 @@ func TestElections(t *testing.T) {
 			d.step(StreamClosed{Node: 3})
 			require.EqualValues(d, 2, d.replica.GetStatus().Leader)
 			d.step(StreamClosed{Node: 2})
+			d.requireSent(raftpb.MsgPreVote, 2, 3)
 			d.advanceTicks(1)
 			d.requireSent(raftpb.MsgPreVote, 2, 3)
+		},
+		"pre-vote that precedes the closed stream is answered": func(d *driver) {
+			d.environment.IsSlow = true // Replica 3 then campaigns first.
+			d.receiveAppend(2, 2, initialEntry, 0)
+			d.syncWrites()
+			d.receive(raftpb.MsgPreVote, 3, 3, initialEntry)
+			d.requireSent(raftpb.MsgPreVoteResp)
+			d.step(StreamClosed{Node: 2})
+			d.requireSent(raftpb.MsgPreVoteResp, 3)
+			d.requireSent(raftpb.MsgPreVote)
+		},
+		"pre-vote of an earlier tick stays ignored": func(d *driver) {
+			d.environment.IsSlow = true
+			d.receiveAppend(2, 2, initialEntry, 0)
+			d.syncWrites()
+			d.receive(raftpb.MsgPreVote, 3, 3, initialEntry)
+			d.advanceTicks(1)
+			d.step(StreamClosed{Node: 2})
+			d.requireSent(raftpb.MsgPreVoteResp)
 		},
 		"diverged replica does not campaign": func(d *driver) {
 			d.environment.IsDiverged = true
