@@ -20,6 +20,13 @@ const (
 	valueTag     = 2<<3 | byte(protowire.BytesType)
 	keywordTag   = 1<<3 | byte(protowire.BytesType)
 	int64Tag     = 2<<3 | byte(protowire.VarintType)
+	amountTag    = 2<<3 | byte(protowire.VarintType)
+)
+
+// The tags of Operation that have two bytes.
+const (
+	sourceVersionTag = 80<<3 | uint64(protowire.VarintType)
+	incrementTag     = 81<<3 | uint64(protowire.BytesType)
 )
 
 var mergeOptions = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}
@@ -51,6 +58,12 @@ func (d *operationDecoder) decodeOperation(data []byte) (*lagboundv1.Operation, 
 
 // decodeFrequentMember returns the length of the first field of data, or 0 if it has left operation unchanged.
 func (d *operationDecoder) decodeFrequentMember(operation *lagboundv1.Operation, data []byte) int {
+	if tag, tagLength := protowire.ConsumeVarint(data); tagLength > 1 {
+		if length := d.decodeLongTaggedMember(operation, tag, data[tagLength:]); length > 0 {
+			return tagLength + length
+		}
+		return 0
+	}
 	if kind, length := consumeVarint(data, kindTag); length > 0 {
 		operation.Op = lagboundv1.OperationKind(kind)
 		return length
@@ -64,6 +77,31 @@ func (d *operationDecoder) decodeFrequentMember(operation *lagboundv1.Operation,
 		operation.Embedding = record.Embedding(content).Decode(operation.Embedding)
 		return length
 	case data[0] == fieldsTag && d.decodeFieldEntry(operation, content):
+		return length
+	}
+	return 0
+}
+
+// decodeLongTaggedMember returns the length of the value that starts data. It is not positive if operation is unchanged.
+func (d *operationDecoder) decodeLongTaggedMember(operation *lagboundv1.Operation, tag uint64, data []byte) int {
+	switch tag {
+	case sourceVersionTag:
+		version, length := protowire.ConsumeVarint(data)
+		if length > 0 {
+			operation.SourceVersion = &version
+		}
+		return length
+	case incrementTag:
+		entry, length := protowire.ConsumeBytes(data)
+		name, nameLength := consumeDelimited(entry, keyTag)
+		amount, amountLength := consumeVarint(entry[nameLength:], amountTag)
+		if nameLength == 0 || amountLength == 0 || nameLength+amountLength != len(entry) || !utf8.Valid(name) {
+			return 0
+		}
+		if operation.Increment == nil {
+			operation.Increment = map[string]int64{}
+		}
+		operation.Increment[d.internName(name)] = int64(amount)
 		return length
 	}
 	return 0

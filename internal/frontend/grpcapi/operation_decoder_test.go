@@ -32,9 +32,10 @@ func encodeListing(t testing.TB, dimensions int, extra *lagboundv1.Operation) []
 
 func TestOperationDecoderAgreesWithUnmarshal(t *testing.T) {
 	extra := &lagboundv1.Operation{
-		Payload: "{}", IfVersion: new(uint64(0)), Increment: map[string]int64{"views": 1},
-		Embeddings: map[string]*lagboundv1.Embedding{"image": {Values: []float32{1}}},
-		Fields:     map[string]*lagboundv1.Value{"cleared": {}, "sold": {Kind: &lagboundv1.Value_Bool{Bool: true}}},
+		Payload: "{}", IfVersion: new(uint64(0)), Increment: map[string]int64{"views": 1, "stock": -2, "": 0},
+		SourceVersion: new(uint64(1 << 40)),
+		Embeddings:    map[string]*lagboundv1.Embedding{"image": {Values: []float32{1}}},
+		Fields:        map[string]*lagboundv1.Value{"cleared": {}, "sold": {Kind: &lagboundv1.Value_Bool{Bool: true}}},
 	}
 	for i := range 9 {
 		extra.Fields[fmt.Sprint("f", i)] = &lagboundv1.Value{Kind: &lagboundv1.Value_Int64{Int64: int64(i)}}

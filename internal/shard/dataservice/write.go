@@ -48,11 +48,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		var applied statemachine.Result
 		applied, result.Refusal = s.waitForWrite(ctx, writes[i], proposal)
 		result.Versions, result.Found = applied.Versions, applied.Found
-		for _, detail := range applied.Details {
-			result.Details = append(result.Details, &peerpb.OperationDetail{
-				Index: uint32(detail.Index), Skipped: detail.IsSkipped, Incremented: detail.Incremented,
-			})
-		}
+		result.Details = encodeDetails(applied.Details)
 		for _, failure := range applied.Errors {
 			result.Errors = append(result.Errors, &peerpb.OperationError{
 				Index: uint32(failure.Index), Error: failure.Error.ToProto(),
@@ -63,6 +59,20 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		response.StartToken = peerpb.NewStartToken(ctx)
 	}
 	return response, nil
+}
+
+// encodeDetails allocates the messages together, because every increment of a batch has one.
+func encodeDetails(details []statemachine.OperationDetail) []*peerpb.OperationDetail {
+	if len(details) == 0 {
+		return nil
+	}
+	messages, encoded := make([]peerpb.OperationDetail, len(details)), make([]*peerpb.OperationDetail, len(details))
+	for i, detail := range details {
+		message := &messages[i]
+		message.Index, message.Skipped, message.Incremented = uint32(detail.Index), detail.IsSkipped, detail.Incremented
+		encoded[i] = message
+	}
+	return encoded
 }
 
 func checkOperationsSize(encoded []byte) error {

@@ -1,12 +1,24 @@
 package statemachine
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
+// The sums of many operations share one allocation of sumBlockBytes. maxSumBytes holds one field's.
+const sumBlockBytes, maxSumBytes = 256, 16
+
 // computeIncremented returns the new values of the fields that operation increments.
-func computeIncremented(operation *record.Operation, target *row) (sums record.Fields, _ *apierror.Error) {
+func (t *transaction) computeIncremented(operation *record.Operation, target *row) (record.Fields, *apierror.Error) {
+	if len(operation.Increments) == 0 {
+		return nil, nil
+	}
+	if cap(t.freeSums) < maxSumBytes {
+		t.freeSums = make(record.Fields, 0, sumBlockBytes)
+	}
+	sums := t.freeSums
 	for id, amount := range operation.Increments.All() {
 		current := target.record.Fields.Get(id).Int64
 		sum := current + amount.Int64
@@ -17,5 +29,6 @@ func computeIncremented(operation *record.Operation, target *row) (sums record.F
 		}
 		sums = sums.Append(id, record.NewInt64(sum))
 	}
-	return sums, nil
+	t.freeSums = sums[len(sums):]
+	return slices.Clip(sums), nil
 }

@@ -60,7 +60,7 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	if failure := t.checkCapacity(operation, target); failure != nil {
 		return outcome{}, failure
 	}
-	incremented, failure := computeIncremented(operation, target)
+	incremented, failure := t.computeIncremented(operation, target)
 	if failure != nil {
 		return outcome{}, failure
 	}

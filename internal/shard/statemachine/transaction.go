@@ -64,8 +64,10 @@ type transactionBuffers struct {
 	rows       []row
 	rowIndexes map[record.Key]int
 	// arena holds the fields of patched records.
-	arena   []byte
-	changes store.ChangeWriter
+	arena []byte
+	// freeSums is empty, with the capacity that computeIncremented has left. Results refer to the bytes before it.
+	freeSums record.Fields
+	changes  store.ChangeWriter
 	// results holds saved results and delete markers.
 	results map[resultKey][]byte
 	// resultBytes is the memory of results.

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -193,6 +194,7 @@ func (w *Write) applyTo(t *transaction) (Result, error) {
 		}
 		result.Versions[i], result.Found[i] = applied.version, applied.found
 		if applied.hasDetail() {
+			result.Details = slices.Grow(result.Details, len(w.operations)-i)
 			result.Details = append(result.Details, OperationDetail{i, applied.isSkipped, applied.incremented})
 		}
 	}
