@@ -84,7 +84,7 @@ func (p *Partition) AssignDeferring(rows []uint32) error {
 			}
 		}
 		p.unmaintainedCount += len(batch)
-		if err := p.assignRows(batch, nil); err != nil {
+		if err := p.assignRows(batch, nil, false); err != nil {
 			return err
 		}
 	}
@@ -92,8 +92,8 @@ func (p *Partition) AssignDeferring(rows []uint32) error {
 }
 
 // assignRows chooses the cells of rows and encodes them in parallel, and then stores them. It considers
-// extraCells for every row.
-func (p *Partition) assignRows(rows, extraCells []uint32) error {
+// extraCells for every row, and with isConfined no others.
+func (p *Partition) assignRows(rows, extraCells []uint32, isConfined bool) error {
 	b := &p.batch
 	for batch := range slices.Chunk(rows, maxBatchRows) {
 		b.cells = slices.Grow(b.cells[:0], len(batch))[:len(batch)]
@@ -101,7 +101,7 @@ func (p *Partition) assignRows(rows, extraCells []uint32) error {
 		loop := concurrent.Loop{Length: len(batch), ItemLength: rowsPerItem, MaxWorkers: len(batch) / minRowsPerWorker}
 		p.runLoop(loop, func(w *worker, start, end int) {
 			w.visitPoints(batch[start:end], func(i int) {
-				id := w.chooseCell(batch[start+i], extraCells)
+				id := w.chooseCell(batch[start+i], extraCells, isConfined)
 				b.cells[start+i] = id
 				w.point.encode(p.getBatchRecord(start+i), p.cells[id].centroid, p.getCentroidComponents(id))
 			})
@@ -165,7 +165,10 @@ func (w *worker) loadPoint(row uint32, target *point) {
 }
 
 // chooseCell returns an open cell that is near the worker's point, which is that of row.
-func (w *worker) chooseCell(row uint32, extraCells []uint32) uint32 {
+func (w *worker) chooseCell(row uint32, extraCells []uint32, isConfined bool) uint32 {
+	if isConfined {
+		return w.selectNearest(row, extraCells)
+	}
 	candidates := w.findBlocks(w.config.Host.AppendNearRows(w.candidates[:0], row))
 	for i, block := range candidates {
 		candidates[i] = w.owners.Items[block]

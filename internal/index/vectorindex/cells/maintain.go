@@ -15,6 +15,10 @@ const (
 	clusteringRounds = 6
 	// maxReplacementCount bounds the cells that are replaced together, whose rows each consider all their successors.
 	maxReplacementCount = 8
+	// After Maintain has moved maxCascadeFactor times the rows of the cells that were due, a replaced cell passes
+	// rows only to successors. Among nearly equal rows, the rounding of the centroids decides which is nearest, and
+	// the cells around would overflow in turn for ever.
+	maxCascadeFactor = 8
 )
 
 func (p *Partition) enqueue(id uint32) {
@@ -28,12 +32,25 @@ func (p *Partition) enqueue(id uint32) {
 // must have an embedding. After an error the partition must be closed.
 func (p *Partition) Maintain() error {
 	p.unmaintainedCount = 0
-	for len(p.queue) > 0 {
-		if err := p.replaceCells(p.takeReplacements()); err != nil {
+	for remainingRows := maxCascadeFactor * p.countDueRows(); len(p.queue) > 0; {
+		group := p.takeReplacements()
+		if err := p.replaceCells(group, remainingRows <= 0); err != nil {
 			return err
+		}
+		for _, r := range group {
+			remainingRows -= len(r.rows)
 		}
 	}
 	return p.advanceLayout()
+}
+
+func (p *Partition) countDueRows() (rowCount int) {
+	for _, id := range p.queue {
+		if _, isDue := p.planReplacement(&p.cells[id]); isDue {
+			rowCount += int(p.cells[id].rowCount)
+		}
+	}
+	return rowCount
 }
 
 // replacement is a cell that is being replaced.
@@ -99,7 +116,8 @@ func (p *Partition) addCells(centers ...*point) (ids []uint32, err error) {
 }
 
 // replaceCells moves each row of some cells to the nearest among their successors and the cells around it.
-func (p *Partition) replaceCells(group []replacement) error {
+// With isConfined, it considers the latter only if there are no successors.
+func (p *Partition) replaceCells(group []replacement, isConfined bool) error {
 	if len(group) == 0 {
 		return nil
 	}
@@ -122,7 +140,7 @@ func (p *Partition) replaceCells(group []replacement) error {
 	if err != nil {
 		return err
 	}
-	if err := p.assignRows(rows, successors); err != nil {
+	if err := p.assignRows(rows, successors, isConfined && len(successors) > 0); err != nil {
 		return err
 	}
 	return p.config.Host.RunExclusive(func() error {
