@@ -168,7 +168,7 @@ func (s *Searcher) EstimateErrorMargin(slot uint32, distance float32) float32 {
 	return s.traversal.graph.codes.EstimateErrorMargin(&s.query, slot, distance)
 }
 
-// scanSlots calls compute for each batch of slots while the next one loads.
+// scanSlots calls compute for each batch of slots, after the prefetches for the next one.
 func (s *Searcher) scanSlots(slots []uint32, compute func(start, end int)) {
 	if len(slots) == 0 {
 		return
@@ -177,10 +177,10 @@ func (s *Searcher) scanSlots(slots []uint32, compute func(start, end int)) {
 	if highest := slices.Max(slots); int(highest) >= g.config.MaxSlots {
 		panic(fmt.Sprintf("slot is %d, expected less than MaxSlots %d", highest, g.config.MaxSlots))
 	}
-	g.codes.Prefetch(slots[:min(scanBatchSize, len(slots))])
+	g.codes.PrefetchForImmediateUse(slots[:min(scanBatchSize, len(slots))])
 	for start := 0; start < len(slots); start += scanBatchSize {
 		end := min(start+scanBatchSize, len(slots))
-		g.codes.Prefetch(slots[end:min(end+scanBatchSize, len(slots))])
+		g.codes.PrefetchForImmediateUse(slots[end:min(end+scanBatchSize, len(slots))])
 		compute(start, end)
 	}
 }
