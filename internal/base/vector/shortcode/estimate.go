@@ -30,7 +30,6 @@ func clampToPositive(value float64) float64 {
 
 // multiplyBatch takes up to batchSize of slots. It also computes the products with their anchors.
 func (t *Table) multiplyBatch(q *Query, slots []uint32, products *[batchSize]int32) {
-	slots = slots[:min(batchSize, len(slots))]
 	var missing [batchSize]uint32
 	missingCount, epoch := uint(0), q.epoch
 	for _, slot := range slots {
@@ -58,12 +57,40 @@ func (t *Table) estimateProduct(q *Query, f *factors, levelProduct int32) float6
 	return float64(f.weight)*t.getAnchorProduct(q, f.anchorID) + f.norm*float64(f.scale)*q.rounded.multiplyLevels(levelProduct)
 }
 
-// estimateFineSquare returns |q - x|² for a fine code.
-func (t *Table) estimateFineSquare(q *Query, slot uint32, f *factors) (square float64, residual *queryResidual) {
+// multiplyFineCodes stores the product of q - c with the fine code at index of batch, and with the later ones that
+// share its anchor c. It skips that if done has the bit of index, and returns done with the bits of those codes.
+func (t *Table) multiplyFineCodes(q *Query, batch []uint32, index int, done uint64, products *[batchSize]int32) uint64 {
+	if done>>index&1 != 0 {
+		return done
+	}
+	var (
+		slots         [batchSize]uint32
+		groupProducts [batchSize]int32
+		group         uint64
+	)
+	id, count := t.getFactors(batch[index]).anchorID, 0
+	for i := index; i < len(batch); i++ {
+		if f := t.getFactors(batch[i]); f.anchorID == id && f.isFine() {
+			slots[count], count, group = batch[i], count+1, group|1<<i
+		}
+	}
+	residual := t.getQueryResidual(q, id)
+	multiplyRows(residual.rounded.components, t.rows.Items[factorBytes:], t.rowBytes, slots[:count], groupProducts[:])
+	for i, rest := 0, group; rest != 0; i, rest = i+1, rest&(rest-1) {
+		products[bits.TrailingZeros64(rest)] = groupProducts[i]
+	}
+	return done | group
+}
+
+// comparesResidual reports whether the distance of f from q needs the result of multiplyFineCodes.
+func (t *Table) comparesResidual(q *Query, f *factors) bool {
+	return f.isFine() && q.norm > 0 && t.metric != vector.Dot
+}
+
+// estimateFineSquare returns |q - x|² for a fine code, from its result of multiplyFineCodes.
+func (t *Table) estimateFineSquare(q *Query, f *factors, levelProduct int32) (square float64, residual *queryResidual) {
 	residual = t.getQueryResidual(q, f.anchorID)
-	slots, product := [1]uint32{slot}, [4]int32{}
-	multiplyRows(residual.rounded.components, t.rows.Items[factorBytes:], t.rowBytes, slots[:], product[:])
-	residualProduct := float64(f.scale) * residual.rounded.multiplyLevels(product[0])
+	residualProduct := float64(f.scale) * residual.rounded.multiplyLevels(levelProduct)
 	return residual.squaredNorm - f.norm*(f.norm*float64(f.weight)+2*residualProduct), residual
 }
 
@@ -73,7 +100,7 @@ func (t *Table) estimateFineProduct(q *Query, f *factors, levelProduct int32) fl
 }
 
 // estimateFineScore returns the score of a fine code, and its variance times the degrees of freedom.
-func (t *Table) estimateFineScore(q *Query, slot uint32, f *factors, levelProduct int32) (score, variance float64) {
+func (t *Table) estimateFineScore(q *Query, f *factors, levelProduct int32) (score, variance float64) {
 	squaredNorm := f.norm * f.norm
 	squaredError, squaredResidual := squaredNorm*float64(f.errorNorm)*float64(f.errorNorm), -squaredNorm*float64(f.weight)
 	if t.metric == vector.Dot {
@@ -81,7 +108,7 @@ func (t *Table) estimateFineScore(q *Query, slot uint32, f *factors, levelProduc
 		rounding := typicalPositionError * q.norm * f.norm
 		return -t.estimateFineProduct(q, f, levelProduct), variance + float64(t.length)*rounding*rounding
 	}
-	square, residual := t.estimateFineSquare(q, slot, f)
+	square, residual := t.estimateFineSquare(q, f, levelProduct)
 	weight, rounding := clampToPositive(square)+squaredError, typicalPositionError*(q.norm+f.norm)
 	variance = min(weight, residual.squaredNorm)*squaredError + residual.rounded.squaredError*squaredResidual +
 		float64(t.length)*rounding*rounding*(weight+rounding*rounding)
@@ -102,8 +129,12 @@ func (t *Table) EstimateDistances(q *Query, slots []uint32, errorCount float64, 
 	for start := 0; start < len(slots); start += batchSize {
 		batch := slots[start:min(len(slots), start+batchSize)]
 		t.multiplyBatch(q, batch, &products)
+		var multiplied uint64
 		for remaining := t.estimateOrdinaryScores(q, batch, &products, &scores); remaining != 0; remaining &= remaining - 1 {
 			i := bits.TrailingZeros64(remaining)
+			if t.comparesResidual(q, t.getFactors(batch[i])) {
+				multiplied = t.multiplyFineCodes(q, batch, i, multiplied, &products)
+			}
 			t.estimateUnusualScore(q, batch[i], products[i], &scores[i])
 		}
 		for i, s := range scores[:len(batch)] {
@@ -169,7 +200,7 @@ func (t *Table) addSourceError(s *scoreEstimate, f *factors, squaredQueryNorm fl
 func (t *Table) estimateUnusualScore(q *Query, slot uint32, levelProduct int32, s *scoreEstimate) {
 	f := t.getFactors(slot)
 	if f.isFine() && q.norm > 0 {
-		s.score, s.variance = t.estimateFineScore(q, slot, f, levelProduct)
+		s.score, s.variance = t.estimateFineScore(q, f, levelProduct)
 		t.addSourceError(s, f, q.norm*q.norm)
 		return
 	}
@@ -193,13 +224,21 @@ func (t *Table) convertScore(score float64) float32 {
 // ComputeLowerBounds stores, for each of slots, a value that is at most vector.ComputePreciseDistance from q to any
 // embedding for which HasPoint holds. Unlike EstimateDistances, it holds for errors of any direction.
 func (t *Table) ComputeLowerBounds(q *Query, slots []uint32, bounds []float32) {
-	var products [batchSize]int32
+	var (
+		products   [batchSize]int32
+		batch      []uint32
+		multiplied uint64
+	)
 	maxErrorSteps := maxComponentError * math.Sqrt(float64(t.dimensions))
 	for i, slot := range slots {
 		if i%batchSize == 0 {
-			t.multiplyBatch(q, slots[i:], &products)
+			batch, multiplied = slots[i:min(len(slots), i+batchSize)], 0
+			t.multiplyBatch(q, batch, &products)
 		}
 		f := t.getFactors(slot)
+		if t.comparesResidual(q, f) {
+			multiplied = t.multiplyFineCodes(q, batch, i%batchSize, multiplied, &products)
+		}
 		// The embedding is within radius times its length of the point that the code approximates.
 		radius := maxErrorSteps*f.sourceStep.expand() + 2*positionError
 		if t.metric == vector.Cosine {
@@ -213,7 +252,7 @@ func (t *Table) ComputeLowerBounds(q *Query, slots []uint32, bounds []float32) {
 			bounds[i] = 1
 			continue
 		case f.isFine() && q.norm > 0:
-			bound = t.boundFineCode(q, slot, f, products[i%batchSize])
+			bound = t.boundFineCode(q, f, products[i%batchSize])
 		default:
 			bound = t.boundOrdinaryCode(q, f, products[i%batchSize])
 		}
@@ -243,13 +282,13 @@ func (t *Table) boundOrdinaryCode(q *Query, f *factors, levelProduct int32) floa
 	return math.Sqrt((q.norm-f.norm)*(q.norm-f.norm) + norms*chord*chord)
 }
 
-func (t *Table) boundFineCode(q *Query, slot uint32, f *factors, levelProduct int32) float64 {
+func (t *Table) boundFineCode(q *Query, f *factors, levelProduct int32) float64 {
 	errorNorm := f.norm * float64(f.errorNorm)
 	approximationNorm := math.Sqrt(errorNorm*errorNorm - f.norm*f.norm*float64(f.weight))
 	if t.metric == vector.Dot {
 		return -t.estimateFineProduct(q, f, levelProduct) - q.norm*errorNorm - math.Sqrt(q.rounded.squaredError)*approximationNorm
 	}
-	square, residual := t.estimateFineSquare(q, slot, f)
+	square, residual := t.estimateFineSquare(q, f, levelProduct)
 	roundingNorm := math.Sqrt(residual.rounded.squaredError) + positionError*approximationNorm
 	return math.Sqrt(clampToPositive(square+errorNorm*errorNorm-2*roundingNorm*approximationNorm)) - errorNorm
 }

@@ -163,7 +163,7 @@ func (t *Table) estimateFineLink(s *linkSource, slot uint32, f *factors) float64
 	// A residual costs as much as decoding several targets, so only the source of a search gains from many.
 	const minSearchTargets = 64
 	if s.fineTargetCount++; f.anchorID == s.factors.anchorID || s.fineTargetCount > minSearchTargets {
-		square, _ := t.estimateFineSquare(&s.Query, slot, f)
+		square, _ := t.estimateFineSquare(&s.Query, f, t.multiplyFineCode(&s.Query, slot))
 		return square - sourceError*sourceError
 	}
 	t.DecodeRotated(slot, s.scratch)
@@ -175,6 +175,13 @@ func (t *Table) estimateFineLink(s *linkSource, slot uint32, f *factors) float64
 	}
 	distance := s.norm * vector.ComputePreciseDistance(vector.L2, s.values, s.scratch)
 	return distance*distance - sourceError*sourceError - targetError*targetError
+}
+
+// multiplyFineCode is multiplyFineCodes for one slot.
+func (t *Table) multiplyFineCode(q *Query, slot uint32) int32 {
+	var products [batchSize]int32
+	t.multiplyFineCodes(q, []uint32{slot}, 0, 0, &products)
+	return products[0]
 }
 
 // ConvertToLinkDistance takes the squared Euclidean distance between two points, and their lengths, under L2 or Dot.
