@@ -168,3 +168,50 @@ func TestExtraCandidatesContinueTheResultsWithoutAGap(t *testing.T) {
 	}
 	require.Greater(t, extraCount, 30*5)
 }
+
+// Other writes separate the copies, so none of them follows a dense code.
+func TestLateNearCopiesShareTheAnchorOfTheirGroup(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	const firstNumber, rowCount, resultCount, candidateCount = vectorindex.MinShortEmbeddings, 24_000, 10, 300
+	config := newConfig(t, conversionDimensions, 64<<20)
+	config.Budget, config.Workers = newHalfFullBudget(t, config.Budget.Limit()), 1
+	x, random, stock := newIndex(t, config), rand.New(rand.NewPCG(1, 2)), generateClusteredEmbedding(7, 0)
+	insertClustered(t, x, 0, 2*firstNumber, 0)
+	require.InDelta(t, 1, getShortCodeShare(t, x), 0)
+	generateCopy := func() []float32 {
+		embedding := slices.Clone(stock)
+		for i := range embedding {
+			embedding[i] += 0.035 * float32(random.NormFloat64())
+		}
+		return embedding
+	}
+	copies := map[record.Key][]float32{}
+	var changes []Change
+	for number := 2 * firstNumber; number < rowCount; number++ {
+		embedding := generateClusteredEmbedding(number, 0)
+		if number%3 != 0 {
+			embedding = generateCopy()
+			copies[getKey(number)] = embedding
+		}
+		changes = append(changes, Change{
+			Key: getKey(number), EmbeddingChanged: true, Embedding: record.Embedding{}.AppendValues(embedding),
+		})
+	}
+	for batch := range slices.Chunk(changes, 500) {
+		require.NoError(t, x.Apply(batch))
+	}
+
+	// A coordinator reads every candidate whose bound is below the distance of its last result.
+	for range 5 {
+		query, distances := generateCopy(), []float32{}
+		for _, embedding := range copies {
+			distances = append(distances, vector.ComputeDistance(config.Schema.Metric, query, embedding))
+		}
+		slices.Sort(distances)
+		candidates, err := x.Search(t.Context(), SearchRequest{Scope: fullScope, Embedding: query, Limit: 2000})
+		require.NoError(t, err)
+		readCount := len(slices.DeleteFunc(candidates, func(c Candidate) bool { return c.Distance > distances[resultCount-1] }))
+		assert.Less(t, readCount, candidateCount)
+	}
+}

@@ -108,6 +108,9 @@ func (t *Table) GetSlotNorm(slot uint32) float64 { return t.getFactors(slot).nor
 // GetSlotAnchor returns the anchor that the code of slot is relative to.
 func (t *Table) GetSlotAnchor(slot uint32) AnchorID { return t.getFactors(slot).anchorID }
 
+// GetSlotError returns the length of the error of the code of slot, in multiples of GetSlotNorm.
+func (t *Table) GetSlotError(slot uint32) float32 { return t.getFactors(slot).errorNorm }
+
 // IsSlotDense reports whether the point of slot is so near its anchor that a code relative to the origin could hardly
 // tell it from its neighbors.
 func (t *Table) IsSlotDense(slot uint32) bool {

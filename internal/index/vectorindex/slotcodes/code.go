@@ -39,10 +39,8 @@ type Encoder struct {
 	point, sample shortcode.Point
 	mean          shortcode.Mean
 	candidates    []shortcode.AnchorID
-	// denseAnchors is empty, or has the anchor of the last result of RefineSlot, which was dense.
-	denseAnchors []shortcode.AnchorID
-	int8Code     vector.Code
-	values       []float32
+	int8Code      vector.Code
+	values        []float32
 }
 
 // NewEncoder returns an encoder without previous embeddings.
@@ -103,7 +101,7 @@ func (e *Encoder) setPoint(point *shortcode.Point, code *Code) {
 	t.short.SetRoundedPoint(point, e.values, multiplier, step)
 }
 
-// SetCode fills slot. Until RefineSlot, a 4-bit code is relative to the origin, or to the anchor of a recent dense code.
+// SetCode fills slot. Until RefineSlot, a 4-bit code is relative to the origin, or to a recent dense code's anchor.
 func (e *Encoder) SetCode(slot uint32, code *Code) {
 	t := e.table
 	if !t.IsSlotShort(slot) {
@@ -111,7 +109,8 @@ func (e *Encoder) SetCode(slot uint32, code *Code) {
 		return
 	}
 	e.setPoint(&e.point, code)
-	t.short.Encode(slot, &e.point, e.denseAnchors)
+	e.candidates = t.denseAnchors.appendIDs(e.candidates[:0])
+	t.short.Encode(slot, &e.point, e.candidates)
 	t.raiseMaxNorm(slot)
 }
 
