@@ -81,6 +81,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Vector codes and kernels](vector-kernels.md)
 - [Shorter codes at 768 dimensions](short-codes.md)
 - [4-bit codes against immutable anchors](anchored-codes.md)
+- [Searches among nearly equal embeddings](near-copies.md)
 - [Codes for embeddings with unequal dimensions](extended-codes.md)
 - [Interleaving searches](interleaving.md)
 - [Facets](facets.md)

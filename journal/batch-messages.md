@@ -68,7 +68,7 @@ Commit 52f0475e had the queue of single calls that batch messages replace. Forwa
 ## Three nodes
 
 Three nodes send no batch, because each has all shards. The target there was a whole search of the mix in 2.5x less CPU time at 1,000,000 x 768.
-**That size was not measured, and at 80,000 x 768 there is no gain.** Cells are the median and range of three alternating runs, with 32 closed-loop callers
+**That size [gains 1.1x to 1.2x](search-cost.md#three-nodes-of-1000000-records), and at 80,000 x 768 there is no gain.** Cells are the median and range of three alternating runs, with 32 closed-loop callers
 on six cores of a busy machine. The new build includes 4-bit codes, and c303037 had the `faults` tag.
 
 | ms of CPU per search | c303037 | new | c303037, outside the index | new |

@@ -38,7 +38,9 @@ Unlike a small `ef`, a low effort weakens no rule for rare queries. It does not 
 
 ## What it cannot do
 
-More effort does not recover a row that its 1-bit bound has excluded. In `TestAuditsReportALowRecallAndRaiseTheEffort`, the cells reach their highest effort, at a recall of 0.977.
+More effort does not recover a row that its 1-bit bound has excluded. In `TestAuditsReportALowRecallAndRaiseTheEffort`, the cells reach their highest effort, at a recall of 0.975.
+That is only 0.005 below the target, but the test has one worker, fixed seeds and no clock. Six runs on a busy machine had the same recall to the last digit, and a run with the portable kernels passed.
+Five other scalings of its data gave 0.975 to 0.982, so none has a wider margin. A change of the graph or the cells may therefore fail it, and then does so in every run.
 
 ## On a running node
 

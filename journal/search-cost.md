@@ -126,6 +126,19 @@ from the planner's constants, and in parentheses without each node's product wit
 Coarse shared ones win 1.2x to 1.7x only if a visit needs no work on the centroid, which the heads' estimator does need. These sets are small, so their cells have 1 to 19 rows
 on a node, where the target's would have 70. That overstates the cost of visits, and no larger real set was at hand.
 
+A later experiment timed the idea with the cells' own kernels, on the same vectors under `cosine`. Each partition scanned the 1-bit codes of a fixed number of cells, and measured the int8 codes that their bounds allowed.
+Cells are the CPU µs of all partitions at a recall@10 of 0.98: the median and range of five alternating passes over 80 or 150 queries, on a busy machine.
+
+| data, partitions | own centroids (410 for 3, 158 for 20) | as many, shared | 710 shared | 3,200 shared |
+|---|---|---|---|---|
+| Fashion-MNIST, 3 | 113 (112-136) | 85 (80-106) | 89 (89-107) | 168 (163-198) |
+| Fashion-MNIST, 20 | 323 (303-351) | 162 (159-194) | 179 (177-213) | 328 (313-373) |
+| LSA, 3 | 1,384 (1,123-1,571) | 1,195 (998-1,355) | 1,238 (1,103-1,546) | 2,002 (1,742-2,138) |
+| LSA, 20 | 2,836 (2,735-2,915) | 2,364 (2,158-2,594) | 4,284 (4,137-4,466) | 6,318 (6,100-6,772) |
+
+Finer cells lose again. Coarse ones gain 1.2x to 2x, all of it from ranking once, and this experiment ranks by whole codes, which overstates that part. In a real index of 1,000,000 rows,
+opening a cursor and ranking are about 12% of a search of the mix. That is too little for centroids that the nodes must agree on, and replace together as the data drifts.
+
 ## A probe before a scan
 
 A filter that rejects the query's neighborhood wastes the traversal, apart from its gap ratio and its cells. If the filter's selectivity predicts a scan, the first beam now has 12 slots instead of 35 to 44.
@@ -158,3 +171,40 @@ the traversal, the ranking of all centroids, and 10 ns for the head of each row.
 
 On 2,800,000 hard listings, the heads take 20% of a search, the traversal 26% and the ranking 18%. Heads that are transposed in blocks of 32 rows would allow table lookups, at about a
 third of the instructions (computed). They were not built.
+
+## Three nodes of 1,000,000 records
+
+The target was a whole search of the mix in 2.5x less CPU time than in 0.5.0. Three nodes with `GOMAXPROCS=8` and int8 codes shared one idle 32-core AMD EPYC VM with 64 closed-loop callers.
+Cells are the median and range of three alternating runs of 4 s, which end before audits lower an effort.
+
+| CPU ms per search | 0.5.0 | 0e06b183 | gain | outside the index: 0.5.0, then 0e06b183 |
+|---|---|---|---|---|
+| gRPC | 1.47 (1.43-1.57) | 1.27 (1.22-1.31) | 1.16x | 0.52, 0.55 |
+| HTTP | 1.54 (1.53-1.67) | 1.37 (1.34-1.37) | 1.12x | 0.58, 0.63 |
+
+**The target is missed.** It is 0.59 ms, which the work outside the index nearly fills. At this size the two rules that cost 0.5.0 most on a full node rarely apply, and a node that has all shards sends no message to batch.
+
+| share of a search by gRPC | |
+|---|---|
+| reading int8 codes, 1,500 of them | 21% |
+| 1-bit codes | 8% |
+| the rest of the index, in which no function has 2% | 28% |
+| base reads, mostly 22 `pread` calls | 11% |
+| the client's call | 10% |
+| the coordinator | 9% |
+| barriers and Raft | 6% |
+| scheduler, garbage collector and data service | 7% |
+
+In the index alone, on a busy machine, a search takes 0.39 to 0.45 ms. Scans of cells are 43% of that, traversals with their checks 30%, and searches that measure every match 25%.
+These variants took turns within one process, on 3,000 searches:
+
+| variant | result | kept |
+|---|---|---|
+| A scan of int8 codes leaves the prefetching to its kernel, as a traversal does | 12% to 19% less for the searches that measure every match, which is about 4% of the mix | yes |
+| Skip the cells that the triangle inequality excludes | 0% to 27% fewer 1-bit codes, and no time. The cells that rank next are the diffuse ones, which it cannot exclude. | no |
+| Prefetch the keys of a batch's likely results | within 1% | no |
+| Prefetch the first line of each code of a traversal's step | 2% more | no |
+| Non-temporal prefetches of codes, to keep the rest of the working set in the cache | within 1% | no |
+| The efforts that audits choose later | about 7% less, in a separate run | they exist |
+
+Mapping the data log would remove most of the base reads' system calls. It was not built, because mapped pages count as resident memory, which the memory limit bounds.

@@ -50,3 +50,4 @@ An exact search still reads every copy.
 | 0.002 | 0.22, 126 | 0.27, 123 |
 
 The target of three times a plain search is below the roofline: the 1-bit heads of 200,000 rows alone take 1.2 ms, at 6 ns each.
+[near-copies.md](../near-copies.md) has the later attempts. Those 4-bit figures probably come from an index that had kept int8 codes, as such data makes it do.
