@@ -74,7 +74,7 @@ Once `Maintain` has moved 8 times the rows of the cells that were due, rows go o
 
 ## What remains
 
-The target is missed by 30x to 200x.
+A search still costs 50x to 600x a plain one.
 
 - With int8 codes, one search takes 14 to 20 ms at a noise of 0.1, and 105 to 140 ms at 0.002. There a cell's centroid or the query has a rounding error above the noise, so the 1-bit codes exclude nothing.
   Decoding each extended code and computing its distance in float64 is half of that time. Centroids of higher precision would change the stored format.
