@@ -86,14 +86,18 @@ Without profiles, one build with all seven reverts failed 14 of 499 seeds.
 | `abandoned-split-with-stale-members` | `splits` | 1 of 10 |
 | `stop-in-membership-entry` | `membership-stops` | 2 of 10 |
 | `sender-term` | `stalled-new-leader` | 4 of 12 |
-| `install-after-fence` | `rollbacks` | **0 of 60** |
-| `uncommitted-snapshot` | none | **0 of 50** with frequent elections and snapshots |
+| `install-after-fence` | `rollbacks` | 4 of 10, and 0 of 60 before it caused elections |
+| `uncommitted-snapshot` | `overtaken-snapshot` | 5 of 20, and 0 of 50 with only frequent elections and snapshots |
 
 - Choosing only faults and a focus found three of them in 0 of 39, 20 and 50 seeds. Each needed an operation that orders the steps.
 - The regular test of `stop-in-membership-entry` passed with the revert, because it stopped the host one step too late. A second test stops it within the entry.
 - Since starts are confirmed, the outdated node of a rolled-back majority waits for its witnesses, so that operation no longer left the fault model. The simulated operator now resumes it,
   and 4 of 6 seeds fence a replica. No seed fenced one while its snapshot was queued, also with a stall of up to 3 s before each install.
+  A leader that sends a snapshot sends no append, so the fence needs another election. The profile now isolates the leader during that stall, and its first append in the next term causes the fence.
+  Letting the other outdated node keep its log and win found nothing in 12 seeds: the rolled-back node sets its data aside as soon as a witness returns.
 - `uncommitted-snapshot` needs a snapshot whose index lies between a follower's commit index and its last entry, which a steady workload leaves at once.
+  The profile cuts the sender off from its successor just after an append, so that the successor does not learn of that commit. It stalls the install until the successor, which has kept its log, has sent the entry.
+  With three shards, the syncs of the other groups ended the stall too early in all of 12 seeds.
 
 ## Faults found
 
