@@ -39,7 +39,7 @@ type importCommand struct {
 	MaxErrors        uint32                   `default:"1000" placeholder:"N" help:"Stop after more than this many rejected rows (default ${default}). 0 applies no limit."`
 	Checkpoint       string                   `placeholder:"FILE" help:"Where to save progress. The default is in the user's cache directory, and none for a pipe or -."`
 	UncertainRows    transfer.UncertainPolicy `enum:"stop,reject,send" default:"stop" placeholder:"ACTION" help:"stop (default), reject or send the rows that were in flight over 10 minutes before --resume, and whose records differ."`
-	Concurrency      int                      `default:"4" placeholder:"N" help:"Batches in flight (default ${default})."`
+	Concurrency      int                      `default:"4" placeholder:"N" help:"The most batches in flight (default ${default})."`
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *streams) error {

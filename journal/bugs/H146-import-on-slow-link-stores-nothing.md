@@ -15,5 +15,8 @@ the client sends all four again, with the same size and concurrency. With severa
 **Cost.** None before such a timeout. First attempts and hedges still waste bandwidth: at 4 Mbit/s, the file that takes 9 s to send was imported in 17 s. At 5 Mbit/s into three nodes,
 one that takes 13 s needed 23 s with one endpoint, and 31 s with three.
 
-**Remainder.** `h146_hedges_stop_import_on_slow_link.py`: at 1 Mbit/s into three nodes, a file that takes 33 s to send stops at the timeout with 0 to 517 of 2,000 rows. With `--concurrency 1` it took 58 s.
+**Remainder.** At 1 Mbit/s into three nodes, a file that takes 33 s to send stops at the timeout with 0 to 517 of 2,000 rows. With `--concurrency 1` it took 58 s.
 The import also stopped with one endpoint, and at 2 Mbit/s with three 128 MiB nodes.
+
+**Second fix.** An import starts with one batch in flight, and adds one for each batch that finishes within 2 s. The case at 1 Mbit/s then stored all rows in 78 s (one run, on a busy machine).
+Hedges still take over half of that link. An import whose every batch takes over 2 s for another reason stays serial. `TestImportSendsConcurrentBatchesOnlyAfterQuickOnes` covers it.

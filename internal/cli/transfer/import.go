@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -28,7 +29,7 @@ type ImportConfig struct {
 	Resume bool
 	// DryRun validates the rows and writes none.
 	DryRun bool
-	// Concurrency is the number of batches in flight, at least 1.
+	// Concurrency is the most batches in flight, at least 1.
 	Concurrency int
 	// MaxRejections stops the run after the batch that exceeds it. 0 applies no limit.
 	MaxRejections   int64
@@ -59,6 +60,10 @@ type ImportSummary struct {
 	IsComplete bool `json:"complete"`
 }
 
+// An import starts with one batch in flight, and adds one for each that finishes within quickBatchDuration.
+// On a slow link, concurrent batches would each arrive below the rate at which a node times them out.
+const quickBatchDuration = 2 * time.Second
+
 // importer maintains one invariant: the rows that were sent and that the saved
 // checkpoint does not cover have distinct ids. So concurrent batches cannot reorder
 // the rows of an id, and a resumed run never repeats a row that a later one replaced.
@@ -69,6 +74,8 @@ type importer struct {
 	// resumed is the state at the start of this run.
 	resumed  importState
 	inFlight []*batch
+	// quickBatchCount counts the batches that have finished within quickBatchDuration.
+	quickBatchCount atomic.Int64
 	// unsavedIDs maps the ids of those rows to their batch's end.RowCount.
 	unsavedIDs map[string]int64
 	writer     batchWriter
@@ -217,7 +224,7 @@ func (i *importer) startBatch(ctx, writeContext context.Context, next *batch) er
 	for _, pending := range next.updates {
 		lastConflict = max(lastConflict, i.unsavedIDs[pending.operation.Id])
 	}
-	remainingCount := i.Concurrency - 1
+	remainingCount := min(i.Concurrency-1, int(i.quickBatchCount.Load()))
 	if index := slices.IndexFunc(i.inFlight, func(b *batch) bool { return b.end.RowCount == lastConflict }); index >= 0 {
 		remainingCount = min(remainingCount, len(i.inFlight)-index-1)
 	}
@@ -242,8 +249,12 @@ func (i *importer) startBatch(ctx, writeContext context.Context, next *batch) er
 	idempotencyKey := fmt.Sprintf("import/%s/%x", i.state.RunID, next.end.Digest)
 	go func() {
 		defer close(next.done)
+		start := time.Now()
 		if !i.DryRun {
 			next.err = i.writer.writeBatch(writeContext, next, idempotencyKey)
+		}
+		if time.Since(start) <= quickBatchDuration {
+			i.quickBatchCount.Add(1)
 		}
 	}()
 	return nil

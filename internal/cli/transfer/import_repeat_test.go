@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,6 +110,44 @@ func TestImportRetriesUntilItsTimeout(t *testing.T) {
 			_, err := f.runImport()
 			require.Equal(t, test.outageDuration > timeout, err != nil, "%+v: %v", test, err)
 			require.InDelta(t, min(timeout, test.outageDuration).Seconds(), time.Since(start).Seconds(), 5)
+		})
+	}
+}
+
+// slowCluster delays each write, and records how many were in progress at once.
+type slowCluster struct {
+	Cluster
+	delay                 time.Duration
+	mutex                 sync.Mutex
+	activeCount, maxCount int
+}
+
+func (c *slowCluster) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	addActive := func(count int) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.activeCount += count
+		c.maxCount = max(c.maxCount, c.activeCount)
+	}
+	addActive(1)
+	defer addActive(-1)
+	time.Sleep(c.delay)
+	return c.Cluster.Write(ctx, request)
+}
+
+// H146
+func TestImportSendsConcurrentBatchesOnlyAfterQuickOnes(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{quickBatchDuration / 2: 2, 2 * quickBatchDuration: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newResumeFixture(t)
+			cluster := &slowCluster{Cluster: f.Cluster, delay: delay}
+			f.Cluster, f.rows = cluster, "id,price\n"
+			for index := range 4 * client.MaxBatchSize {
+				f.rows += fmt.Sprintf("r%d,1\n", index)
+			}
+			_, err := f.runImport()
+			require.NoError(t, err)
+			require.Equal(t, expectedCount, cluster.maxCount, delay)
 		})
 	}
 }
