@@ -78,6 +78,12 @@ func (d *Directory) Close() { d.arena.Close() }
 // GetCount returns the number of entries.
 func (d *Directory) GetCount() int { return d.count }
 
+// Reserve prepares for entryCount ascending inserts into an empty directory. An arena that grows by
+// single pages makes the kernel copy each of its huge pages.
+func (d *Directory) Reserve(entryCount int) {
+	_ = d.arena.Grow(entryCount / targetPageCount) // The inserts then take the pages that fit.
+}
+
 func (d *Directory) allocatePage() page {
 	if last := len(d.free) - 1; last >= 0 {
 		reused := d.free[last]

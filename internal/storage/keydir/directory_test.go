@@ -67,6 +67,24 @@ func TestDirectoryMatchesASetBeyondItsBudget(t *testing.T) {
 	}
 }
 
+func TestReservationIsWhatAscendingInsertsUse(t *testing.T) {
+	const entryCount = 100_000
+	for _, limitBytes := range []int64{entryCount * BytesPerEntry, entryCount * BytesPerEntry / 2} {
+		var usedBytes []int64
+		for _, reservedCount := range []int{0, entryCount} {
+			budget := memory.NewBudget("directory", limitBytes)
+			directory := newDirectory(t, budget)
+			directory.Reserve(reservedCount)
+			for hash := range uint64(entryCount) {
+				directory.Insert(Entry{Hash: hash << 40, Location: 1})
+			}
+			require.Equal(t, entryCount, directory.GetCount())
+			usedBytes = append(usedBytes, budget.Used())
+		}
+		require.Equal(t, usedBytes[0], usedBytes[1], "limitBytes=%d", limitBytes)
+	}
+}
+
 func TestDirectoryStaysWithinBytesPerEntry(t *testing.T) {
 	const count = 200_000
 	random, directory := rand.New(rand.NewPCG(1, 2)), newDirectory(t, memory.NewBudget("test", 16<<20))

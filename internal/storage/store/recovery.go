@@ -23,11 +23,15 @@ func (s *Store) recoverState() error {
 	if s.directory, err = keydir.New(s.config.Budget); err != nil {
 		return err
 	}
-	if info, err := s.config.FS.Stat(s.getPath(checkpointName)); err != nil {
-		return err
-	} else if err := s.checkRecordCount(int(info.Size() / keydir.EntryBytes)); err != nil {
+	info, err := s.config.FS.Stat(s.getPath(checkpointName))
+	if err != nil {
 		return err
 	}
+	maxEntryCount := int(info.Size() / keydir.EntryBytes)
+	if err := s.checkRecordCount(maxEntryCount); err != nil {
+		return err
+	}
+	s.directory.Reserve(maxEntryCount)
 	var checkpointStamp lineage.Stamp
 	load := func(reader io.Reader) error { return s.loadCheckpoint(reader, &checkpointStamp) }
 	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, load); err != nil {
