@@ -18,6 +18,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [One cluster version, and only adjacent releases together](version-gate.md)
 - [Peers that are slow, cut off or half connected](peer-faults.md)
 - [Slow nodes](slow-nodes.md)
+- [The first milliseconds after a leader crashes](crash-failover.md)
 
 ## Lost and damaged data
 

@@ -74,7 +74,11 @@ On 8 cores that the nodes and clients shared, eight partitions read 6.0 to 7.1 t
 
 Each position of the cursor has the last key copied. A scan returns only the changes up to that key, and once it reaches the end of the log, it fills the page with the next records
 from the same view of the store. So each record arrives once, followed by exactly its later changes, and the cursor never falls behind. No node keeps any state.
-A consumer that cannot keep up with the changes never finishes its copy, and needs more partitions. The copy was tested past a retention of 3 s, and not at the target's size.
+A consumer that cannot keep up with the changes never finishes its copy, and needs more partitions.
+
+`BenchmarkCopyDuringWrites` copied 20,000,000 records without embeddings, which is a full node's number, from three nodes on 15 cores of an AMD EPYC. Two partitions took 144 s with a retention of 5 s,
+beside 6,000 creates, edits and deletes a second, and one node was killed and restarted halfway. Each record arrived once, followed by exactly its later changes, and the copy ended with every acknowledged version.
+That copy lasted 29 retentions. At 138,000 records a second, two partitions would copy 400,000,000 in 14 retentions of 3.5 minutes, but they could not also follow 120,000 changes a second, so that size needs more partitions.
 
 ## Times
 

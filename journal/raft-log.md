@@ -70,4 +70,4 @@ pauses took 722 ms on average, but one took 1,696 ms, which fits a split vote: t
 to draw from. Now followers give up after 500 ms and campaign in order of replica ID, 150 ms apart.
 Twenty pauses took 547 ms on average and 550 ms at most. When the leader's stream closes, followers do the
 same at once: 47 ms on average and 49 ms at most. These runs had equal logs on both followers; if the
-first is behind, the second wins 150 ms later.
+first is behind, the second wins 150 ms later. Since 0.6.0, a closed stream [does not wait for a tick](crash-failover.md).

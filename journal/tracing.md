@@ -16,6 +16,18 @@ The price is that a child span is dated by the coordinator, and omits the time o
 The front end's share is 0.34 µs and two allocations for a request (`BenchmarkUntracedRequest`, on a busy AMD EPYC virtual machine), against about 800 µs for a search.
 With `--slow-query-threshold 0` and no endpoint it is skipped.
 
+A difference of 1% is below the noise between two runs, so the total comes from a profile. `perf` sampled three nodes with default settings during the search-only phases of `lagbound bench`,
+on 100,000 x 64 and three busy cores. Requests on so small an index are the cheapest, at 0.64 to 0.72 ms, so the share is near its highest. Every function of the slow log, the profiles and the traces counted, with its callees.
+
+| work | share of 41,418 samples |
+|---|---|
+| Reading the two headers, and starting and ending a request | about 0.35% |
+| The index's plans and counters | about 0.2% |
+| The coordinator's profiler, and the node's check whether to return a profile | about 0.2% |
+| **All** | **0.69%**, and 0.5% to 0.9% in windows of 5 s |
+
+That omits the later collection of their few allocations. The slow log is on in these figures, as it is by default.
+
 ## The executable
 
 The memory plan allows the executable 36 MiB. These are the file-backed resident kB of three 128 MiB nodes, 9 s into `bench --records 20000 --rate 2000`:

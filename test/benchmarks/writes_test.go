@@ -1,12 +1,16 @@
 package benchmarks_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
+
+var markerMemoryMiB = flag.Int64("marker-memory-mib", 512, "memory limit of each node in BenchmarkDeleteMarkers")
 
 // BenchmarkHotID compares increments of one id with edits of its price. Run it with -benchtime 1x.
 func BenchmarkHotID(b *testing.B) {
@@ -33,7 +37,8 @@ func BenchmarkHotID(b *testing.B) {
 // of delete markers. Every create is of a new id. Run it with -benchtime 1x.
 func BenchmarkDeleteMarkers(b *testing.B) {
 	const markerCount, liveCount, changeCount = 5_000_000, 100_000, 240_000
-	clusters := map[bool]*cluster{false: startCluster(b), true: startCluster(b)}
+	config := localcluster.Config{MemoryLimit: *markerMemoryMiB << 20}
+	clusters := map[bool]*cluster{false: startConfiguredCluster(b, config), true: startConfiguredCluster(b, config)}
 	// sequence orders the events of the source database.
 	sequence, firstID := 0, 0
 	write := func(b *testing.B, hasSourceVersions bool, count int, newOperation func(int) *lagboundv1.Operation) int {
