@@ -87,3 +87,21 @@ With that and the longer slices, the large node took 4,500 to 8,000 changes/s in
 
 The builder still takes half of the time only from a lag of a fifth of the bound, which the window of graph inserts seldom allows. Taking it whenever a write waits
 would bring back the first row's search latency, so that was not built.
+
+## A later due time
+
+With the wider window for plain embeddings, a burst's lag passes a fifth of the bound, and the builder takes half of the time again. In a trace of such a burst, it had
+128 slices above 3 ms in 10 s, and a runnable goroutine waited 19 ms at the 99th percentile.
+
+Two clusters of three one-core nodes ran side by side on a busy machine, at 8,000 changes/s and 300 searches/s, and then 12 s at 3x. Search p99 before it was 15 to 61 ms.
+Cells have the burst's search p99 in ms and its unserved share, for each run beside the unchanged build.
+
+| variant | its runs | the unchanged build |
+|---|---|---|
+| Due at a lag of 2 s | 379, 28%; 113, 23%; 93, 20% | 482, 17%; 188, 12%; 119, 8% |
+| that, and slices of 0.3 ms instead of 1.5 | 100, 24% | 177, 11% |
+| that, and no slice above 1 ms | 78, 9% | 113, 1% |
+| Only no slice above 2 ms | 99, 23% | 134, 6% |
+
+Each variant lowers the p99 by a fifth to two fifths, and refuses 8 to 17 points more of the writes. The lowest ratio in any run was 2.5x, with the third variant.
+**So the target stays missed, and none was kept.** Even with slices of 1 ms the median search takes 5 times as long, because it queues behind the writes' own decoding and apply.

@@ -83,6 +83,10 @@ At the job's 120,000 changes a second, 7,200 such calls take about 3 of the clus
 
 The last two rows differ in load as well, so they do not measure that fix by itself. A node of those runs has 0.04 cores, of which idling takes a third.
 
+That stop was most likely a lack of processors. A start takes about 0.6 s of CPU time, and the idle cluster had left little. When 50 of 150 processes on 6 cores restarted,
+they were ready after 4.7 s, nothing was refused, and write p99 was 5.4 s meanwhile. With the returning zone on 3 other cores, 0.4% of one window's writes were refused, and latency was normal
+after 15 s. Neither run, one each on a busy machine, had an overload that sustained itself.
+
 ## Changes to the driver
 
 `bench` hedged reads only in runs with its own faults, so a run with `--period` was harsher than any client with the default settings. It now hedges in both. The conditions are unchanged.

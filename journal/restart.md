@@ -146,6 +146,21 @@ In a cold, churned load the disk idled for 1.0 s during that validation and the 
 Not measured: a whole node's restart at this size, which adds the store's serial load of its directory (beside the index's) and the replay;
 a checkpoint with text; and one with 4-bit codes, whose smaller files leave less time to hide the other steps.
 
+## A whole node
+
+The store opens beside the index's load, but on one goroutine. With 19,000,000 x 64 on a machine of 8 cores, it took 9 s and the index 13 s, so with more cores the store would be the longer path.
+
+A profile of a whole start with 5,000,000 x 64 had 28 CPU seconds, of which the index's load took nine tenths, in no step above an eighth. Of the store's 1.6 s, a quarter was `madvise`:
+the directory's arena grew by single pages, so the kernel collapsed each huge page by a copy. It is now reserved from the checkpoint's size.
+Five alternating opens of that store, on a VM from which the host withheld half of the CPU time:
+
+| | before | reserved |
+|---|---|---|
+| CPU time of the opening thread, s | 2.0, 2.8, 2.6, 2.6, 2.5 | 1.1, 1.0, 1.1, 1.5, 1.2 |
+| wall time, s | 10.7, 15.8, 13.2, 16.5, 14.7 | 4.2, 2.6, 5.3, 4.8, 5.0 |
+
+The replay of the store's log is the rest, and can reach eight times the checkpoint's size. Checkpoints twice as often would halve it, but add an eighth to the bytes of the main stream.
+
 ## Not built
 
 - **Serving before the replayed embeddings are linked,** with a scan of the unlinked slots in each search. It is the only

@@ -67,16 +67,16 @@ The load may still rise after a repair, so a replica that does not serve now ret
 
 Admission [limits writes](catch-up-limit.md) only for a replica whose backlog does not shrink. Three further changes keep work away from a node that catches up. They were not measured separately:
 
-- A replica served again at a lag of 4.9 s, and so took reads while it needed the processor. It now waits for 40% of the bound.
+- A replica served again at a lag of 4.9 s, and so took reads while it needed the processor. It now waits for 40% of the bound, and [until its catch-up ends](#the-return-to-service).
 - Leaderships returned with the log, before the index. They now wait until it serves.
 - Clients used the node as a coordinator. Its responses now have `Lagbound-Slow: recovery`.
 
-Not built: a lower priority for snapshots, and keeping a move's source until its destination serves. In the runs below, neither the transfers nor the loss of
-one of three replicas showed as the limit. The second would still help a move during an outage, which leaves one serving replica for a while.
+Not built: keeping a move's source until its destination serves. In the runs below, the loss of
+one of three replicas did not show as the limit. It would still help a move during an outage, which leaves one serving replica for a while.
 
 ## Measurements
 
-[docs/performance.md](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has the runs. They alternated with commit 43f590f1, which precedes these changes and those of admission:
+The first runs, at 16,265 changes/s, alternated with commit 43f590f1, which precedes these changes and those of admission:
 
 | zone | worst window unserved, before | after | highest lag, before | after |
 |---|---|---|---|---|
@@ -92,7 +92,7 @@ The first run of the new code refused up to 17% after a return, while the host w
 ## Other events
 
 Eleven scenarios ran on commit 4fda5963, in three groups on a 32-core AMD EPYC VM with one disk. The first group ran twice, and the others once. The rates were those above, 16,265 changes/s and 366 searches/s:
-the capacities were not measured again, and 0.5.0 did not run. [The manual](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has all but the first group's first run.
+the capacities were not measured again, and 0.5.0 did not run.
 No run had a wrong answer, an unready healthy node or a lag above 2.0 s, and none met every target. The causes below are inferred from the windows, without profiles.
 
 The first group's first run says nothing about its targets. The host withheld 834 s of CPU time in 131 s, and all four clusters were overloaded in the same windows.
@@ -113,7 +113,7 @@ The replacement's goodput of 85% comes from rounded windows of one run, so it is
 
 In the second group, the host withheld 40 s, and write p99 before the events was 267 to 496 ms, against 63 to 75 ms in the third. So these nodes probably had less than half of their capacity to spare.
 All four clusters left requests unserved in the window from second 43, whatever their event, which suggests the host or the shared disk. `pause-node` and `late-node` also did so from second 73
-(1.8% and 3.0%), in the window after the returned node began to serve. The other two did not, so the return of reads and leaderships to that node is the likely cause, and is open.
+(1.8% and 3.0%), in the window after the returned node began to serve. The other two did not, so the return of reads and leaderships to that node is the [likely cause](#the-return-to-service).
 
 The third group had a quiet host, and served every request. Its misses are latencies of at most 354 ms:
 
@@ -122,3 +122,56 @@ The third group had a quiet host, and served every request. Its misses are laten
 | `add-nodes` | Write p99 2.7x and search p99 2.1x, 13 to 23 s after the join. | The moves' sources send snapshots on their only core. |
 | `late-zone` | Write p99 2.5x, 23 to 33 s after the return. | Unknown. The zone had been ready for over 10 s. |
 | `replace-node` | Write p99 5.6x, 3 to 13 s after the empty node started, and 2.9x at 43 to 50 s. | First the snapshots, which have no lower priority. The second is in the same seconds as `late-zone`'s miss, which suggests the shared disk. |
+
+## The return to service
+
+Those two runs lost requests in the window in which the returned node began to serve, at a lag of 1.8 to 1.9 s. By reading, that node then gets its reads, leaderships and clients at once,
+with 2 s of backlog left. If its window then fills, the limit for a serving minority cuts writes to half of the drain rate. The test for the return also ignored a backlog of apply.
+
+A replica now stays out of service for as long as its lag falls by 5% of the bound in each fifth of it, or until the lag is below those 5%. A fixed lower threshold was rejected,
+because in an overload every replica lags by more. So was a separate state between recovering and serving, which would need a peer field and four more checks.
+
+**I could not confirm this cause.** With `pause-node` at 20,000 changes/s on 8 cores of a busy machine, neither the old nor the new code left a request unserved (one run each).
+There the node counted as [slow](slow-nodes.md) for 8 to 15 s after its catch-up, which hid its return. A table of each second showed that latency follows the host instead:
+without any event, write p99 went from 24 to 458 ms while the host withheld a third of the processors' time. The highest lag in the runs below is 1.2 s, against 2.0 s, but at a lower rate.
+
+## The priority of transfers
+
+The senders of snapshots and checkpoints, and the scans for digests, took half of a busy processor. The recipients, the store's cleaner and its checkpoint never yielded.
+Each yielder also counts the slices of the others as its own wait, so two that take half lengthen each other's slices to the cap of 10 ms. All of them now take a sixth,
+without a minimum slice. The cleaner does not yield once it is behind or the disk is short.
+
+Cells have the worst window's write p99 in ms, and in parentheses the median before. The builds ran one after the other, beside different neighbors, and differ in other commits too.
+
+| scenario | 0e06b183 | ee4b0125 |
+|---|---|---|
+| `replace-node` | 1,188 (550) with 1% unserved, 99 (47), 409 (81) | 1,353 (169), 53 (29), 71 (36) |
+| its time until ready, s | 15.7, 9.2, 10.8 | 5.9, 7.0, 6.4 |
+| `add-nodes` | 1,529 (846), 158 (88), 333 (72) | 1,666 (143), 123 (31), 134 (35) |
+
+The worst windows are lower on a quiet host, but so are those before the event, so this shows no gain of the priority by itself. Neither did one pair of 3-node clusters side by side, with 48 and 62 ms.
+
+Wrong guess: that transfers need pacing. With `--snapshot-rate 24MiB`, an emptied node was ready after 15.4 s instead of 3.8 s, at the same p99 (one pair).
+In execution traces of a sender, the encoding took 4% of 8 s, and had 2 slices above 3 ms. No slice of the cleaner showed in 30 s.
+
+While nodes are added, the sources go from 55% to 80% of their core (3 nodes to 6, one run). Besides the transfers, they remove the moved rows, and hints from a node with other ranges save less.
+That load, and no single long slice, triples the median. Only slower moves would lower it, which was not built.
+
+## Three runs of each scenario
+
+[The manual](../docs/reference/performance.md#the-loss-and-return-of-a-zone) has the runs, of commit ee4b0125. The four clusters' capacities were 21,646 to 22,660 changes/s, against 32,530 before,
+so the rates are a third lower than those above. The host withheld 87 s while it was measured, so they may be below half of a quiet host's capacity.
+It withheld 282, 178 and 4 s from the runs of the first eight scenarios, and 282, 4 and 10 s from the others. A probe's longest sync in a missed window was 15 ms, so the shared disk was not the cause.
+
+- No window after an event had an unserved request. Before the events, four runs on the contended host had up to 1.5%.
+- In the contended runs, the missed windows had up to 49 s withheld, and were mostly the same for all four clusters.
+- On the quiet host, `kill-node`, `kill-zone` and `pause-node` met every target. Most other misses were between 2.0x and 2.8x of a p99 of about 30 ms.
+- `late-node` missed by 9x or more in each run. Its one possible destination indexes up to twice the keys, and later returns them. The check of its processors allows that at this rate.
+
+The nine runs of `replace-zone`, `burst` and `burst-replace` are invalid, because I gave their driver one core. Five were overloaded before any event, with up to 78% unserved,
+while the same layout on other cores was not. `burst` took 23,496, 26,590 and 21,787 changes/s, at a search p99 of 1,166, 330 and 652 ms. None had a wrong answer.
+
+## A spare beside full nodes
+
+A successor could fill as far as the shard's other nodes. Nodes of one size estimate their capacities about 1% apart, so beside nodes that were 90% full, a spare waited 15 to 33 s
+for its last replica, and then rebuilt its index instead of receiving one. A successor now has the limit of a decommission, 98%. Beside nodes that are fuller than that, it still waits.
