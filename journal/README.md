@@ -195,6 +195,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Model test of zone faults, late attempts and planted bugs](review-zones-and-retries.md)
 - [Model test of shared blobs, shipped indexes, forwarding and 4-bit codes](review-blobs-shipping-and-codes.md)
 - [Model test of imports, counts, packed embeddings and recoveries](review-imports-counts-and-recovery.md)
+- [Model test of release 0.6.0](review-release-0.6.0.md)
 
 ## Bugs
 
