@@ -57,6 +57,9 @@ These are mean µs for the queries of WANDS over four passes, with the variants 
 | The joint list, whose selected levels are sorted into one lookup | 1,588-1,705 | 2,010-2,152 | 2,505-2,785 |
 | **One lookup for each level** | **1,335-1,508** | **1,737-1,968** | **2,387-2,632** |
 
+Through a node of that size, the page for one word then took [4.4 to 6.2 times](../docs/reference/performance.md#text-at-a-larger-size) its plain search, and so misses the target of 4. That search reads few
+segments, because their bounds exclude the rest, while each segment has a promoted, fresh match. It was not measured at that size before the change.
+
 Queries of several words gain little, because their time is in the intersection, and a low minimum score keeps most levels. The cost of a selected document was tried at 1, 2, 4 and 8 listed ones, within 15% of each other.
 
 ## The vector search: rounds over tiers of factors
@@ -83,7 +86,7 @@ CPU time in µs of one index with 200,000 clustered rows of 128 dimensions, on a
 | all three, negative | 6,106-7,582 | 864-937 | conditions for negative weights, which alone cut the 1-bit codes from 112,058 to 9,619 |
 
 So the index does 2 to 13 times the work of a plain search, and 15 times for three boosts at 500,000 rows of 768 dimensions.
-A whole request costs [1.3 to 2.7 times](../docs/reference/performance.md#boosts) as much. Part of this is inherent: the best promoted listings are the result of a
+A whole request then cost 1.3 to 2.7 times as much. Part of this is inherent: the best promoted listings are the result of a
 search with a 2% filter, which measures about 4,000 codes where a plain search reads 900. The rest is the bound B, which treats every unseen row as
 if it lay just behind the last neighbor.
 
@@ -113,7 +116,7 @@ The steps were measured in single runs for the first row, which took 10.1 ms at 
 | Not kept: first rounds of 0.6 times the limit that triple, or of the limit that quadruple | 6.0, 4.1; the second took a decay alone from 4.2 to 6.6 |
 | Not kept: a top tier beyond the sample's resolution | no gain, and 0.7 more rounds for a decay alone |
 
-So eight times the rows cost 2.4 to 4 times as much, and the target of 2x stays far away. A result is either near with a middling factor, or far with a top one.
+So eight times the rows cost 2.4 to 4 times as much. At 20,000,000 rows, the first and the third row took [12 and 11 to 13 ms](../docs/reference/performance.md#boosts-and-order-lists). The growth is slower than linear, but it remains, and the target of 2x stays far away. A result is either near with a middling factor, or far with a top one.
 Like any threshold algorithm over two independent orders, the search must go down both until their prefixes share a page of rows, which takes work in proportion to the square root of the rows at least.
 The order by factor also has no index, so each of its rows costs a walk over 50 others. A cache of each node's highest factors would remove that part, about a quarter of the time, and was not built.
 

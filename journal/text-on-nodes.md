@@ -100,10 +100,11 @@ In two alternating runs of the index alone, a create took 24.3 and 21.7 µs befo
 Before that, a create took 36% in the text index, 17% in the other indexes, 14% in apply and 12% in JSON. [Performance](../docs/reference/performance.md#text-search-against-opensearch) has the
 comparison with OpenSearch.
 
-That comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.
-Runs of the same period show it in 12, and those are the published ratios. The load was to give the cost of a page at 20,000,000 listings, but had not reached 10,000,000 after 10 minutes. We do not know why.
+The first comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.
+Runs of the same period showed it in 12. The load was to give the cost of a page at 20,000,000 listings, but had not reached 10,000,000 after 10 minutes. We do not know why.
 
-A later comparison starts both servers on the same cores, and alternates them phase by phase.
+The published comparison starts both servers on the same cores, and alternates them phase by phase. Its three pairs agree within about 20% on an idle node.
+Its load of 20,000,000 listings took 7 minutes with 10 writers, so the slow load did not recur.
 
 The classes that miss are the cheapest. A search without a match takes 206 µs, of which the index has 6%. For one word, the index has about a fifth, and the rest is
 20 reads of records and their texts, two writes to the socket, encoding and allocation, none above 15%. A create would need to fall from 52 to 21 µs, and the text index is only a third of it.
@@ -118,8 +119,8 @@ A last profile of each missed class, through a node with 2,500,000 listings, fou
 | One word | Analyzing the hits again | 6% | Not built. Trusting an equal version would leave a damaged index unnoticed. |
 | One word | Reading the records on another goroutine | about 5% | Kept, because a hung disk must not hold a request. |
 | No match | `net/http`, its two system calls and the scheduler | 50% | The target would leave 35 µs for everything else. |
-| Title edit | Two builds of the term statistics | 19% | [One of them is gone](term-statistics.md#when). |
+| Title edit | Two builds of the term statistics | 19% | [One of them is gone](term-statistics.md#when). The next comparison showed no gain: 3.4x to 3.8x, after 3.7x to 4.5x by the earlier method. |
 | Title edit | Reading the stored text to estimate the edit's cost | 4% | Not built. Its size alone would charge a replaced description twice. |
 | Create | Analysis 16%, field indexes 16%, apply 12%, JSON 12%, building segments 8%, merges 6%, checkpoints 5% | | A fifth of OpenSearch's time needs each of them 2.5 times faster. |
 
-All five items for one word together would give 1.3x, where the target needs 1.5x.
+All five items for one word together would give 1.3x, where the target needs up to 1.45x.
