@@ -94,6 +94,9 @@ At 20,000,000 listings, a fifth of the time was in those instructions. A segment
 so each of a search's thousand lookups missed the TLB twice. It is now at the start. With both positions interleaved in one process, the means fell from 1,220 to 1,072 µs
 for all terms, and from 1,299 to 1,144 for any. Rounding every segment up to huge pages gained 9% to 24% in separate, noisy runs, but would cost about 20 bytes a listing.
 
+A last run at 20,000,000 listings, without a turnover and on a busy machine, took 894 and 946 µs, or 4.2 and 3.6 floors. One on an idle machine reached its time limit in the third turnover, at 133.3 bytes a listing,
+so the published times remain those of a busy machine.
+
 Analysis stemmed and hashed every token. A batch now caches the term of each word, and under a backlog a worker builds a segment from up to 384 listings instead of 128.
 In two alternating runs of the index alone, a create took 24.3 and 21.7 µs before, 22.1 and 21.0 with the cache, and 18.0 and 16.9 with both.
 
@@ -103,7 +106,7 @@ comparison with OpenSearch.
 The first comparison ran three pairs at once on a machine that slowed down halfway, as a bulk load beside them grew. Two pairs had Lagbound first, so medians over the pairs showed 3x in 16 of 17 classes.
 Runs of the same period showed it in 12. The load was to give the cost of a page at 20,000,000 listings, but had not reached 10,000,000 after 10 minutes. We do not know why.
 
-The published comparison starts both servers on the same cores, and alternates them phase by phase. Its three pairs agree within about 20% on an idle node.
+The published comparison starts both servers on the same cores, and alternates them phase by phase. Its three pairs agree within 30% on an idle node.
 Its load of 20,000,000 listings took 7 minutes with 10 writers, so the slow load did not recur.
 
 The classes that miss are the cheapest. A search without a match takes 206 µs, of which the index has 6%. For one word, the index has about a fifth, and the rest is
