@@ -31,8 +31,8 @@ func (c *recoverCommand) Run(ctx context.Context, streams *streams) error {
 // recoverCluster adds the groups of a dry run to the response. The client retries an interrupted
 // request, whose response then lacks the groups that an earlier attempt has recovered.
 func recoverCluster(
-	connection *client.Client, ctx context.Context,
-	request *lagboundv1.RecoverRequest, //nolint:revive // callCluster sets the order.
+	connection *client.Client, ctx context.Context, //nolint:revive // callCluster sets the order.
+	request *lagboundv1.RecoverRequest,
 ) (*lagboundv1.RecoverResponse, error) {
 	planned, err := connection.Recover(ctx, &lagboundv1.RecoverRequest{LostNodes: request.LostNodes})
 	// Only a dry run is refused after a finished recovery.
