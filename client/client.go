@@ -1,7 +1,7 @@
 // Package client is the Go client of a Lagbound cluster.
 //
 // A Client has one method per RPC of the lagbound.v1 service. It sends writes to
-// shard leaders, rotates reads over the endpoints, avoids endpoints that do not
+// shard leaders, spreads reads over the nodes, avoids endpoints that do not
 // respond, and retries whatever is safe to retry. Every error that a call
 // returns is an *Error.
 package client

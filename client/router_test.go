@@ -23,3 +23,15 @@ func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
 	client.pool.configured[1].markDown()
 	require.Equal(t, second.address, client.routeAttempt(indexQueryPolicy, nil).address)
 }
+
+func TestKeyReadsOfALargeClusterGoToAllLeaders(t *testing.T) {
+	store := newFakeStore()
+	seed, other := (&fakeNode{store: store}).start(t), (&fakeNode{store: store}).start(t)
+	store.routes = []*lagboundv1.Route{{GrpcAddress: seed.address}, {FirstHash: 1 << 63, GrpcAddress: other.address}}
+	store.turnDuration = time.Hour
+	client := newTestClient(t, Config{}, seed.address)
+	for _, expected := range []string{other.address, seed.address} {
+		isChosen := func() bool { return client.routeAttempt(keyReadPolicy, nil).address == expected }
+		require.Eventually(t, isChosen, time.Minute, time.Millisecond)
+	}
+}
