@@ -166,6 +166,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Checking a cluster whose faults come from outside](external-faults.md)
 - [Deterministic simulation](simulation.md)
 - [Tests that failed under CPU starvation](flaky-tests.md)
+- [The fixture and the test tiers of 0.6.0](release-0.6.0.md)
 
 ## Model reviews
 
