@@ -127,7 +127,8 @@ func (b *shardBatch) encodeChunk(idempotencyKey []byte, maxBytes int) *peerpb.Sh
 	return write
 }
 
-// splitBatches returns the batches whose first operations fit in one call of maxBytes, which are at least one, and the others.
+// splitBatches returns the batches whose first operations fit in one call of maxBytes, which are at
+// least one, and the others.
 func splitBatches(batches []shardBatch, maxBytes int) (fitting, postponed []shardBatch) {
 	for i, batch := range batches {
 		if maxBytes -= len(batch.operations[0].encoded); maxBytes < 0 && i > 0 {

@@ -104,7 +104,9 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 }
 
 // waitForBarrier returns without an error if the store is current for request, and isComplete if it is for all records.
-func (r *Replica) waitForBarrier(ctx context.Context, joined host.Barrier, request BarrierRequest) (isComplete bool, err error) {
+func (r *Replica) waitForBarrier(
+	ctx context.Context, joined host.Barrier, request BarrierRequest,
+) (isComplete bool, err error) {
 	if _, err = joined.Wait(ctx); err == nil {
 		return true, nil
 	}

@@ -39,7 +39,9 @@ func TestBarrierAgesDuringASuspend(t *testing.T) {
 // startReadyFeed returns the feed of an empty shard, once its index is ready.
 func startReadyFeed(t *testing.T) *builder.Feed {
 	filesystem, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
-	base, err := store.Open(store.Config{FS: filesystem, Directory: "/store", MemtableBytes: 1 << 20, CacheBytes: 1 << 20, Logger: logger})
+	base, err := store.Open(store.Config{
+		FS: filesystem, Directory: "/store", MemtableBytes: 1 << 20, CacheBytes: 1 << 20, Logger: logger,
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, base.Close()) })
 	schema, err := record.NewSchema(2, vector.Cosine, record.DefaultFieldTypes)

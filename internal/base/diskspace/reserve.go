@@ -19,7 +19,8 @@ import (
 
 const (
 	reserveName = "reserve"
-	// One release exposes one file to other programs, so a file has at most 1/reserveFileDivisor of the reserve, within these bounds.
+	// One release exposes one file to other programs, so a file has at most 1/reserveFileDivisor of the
+	// reserve, within these bounds.
 	reserveFileDivisor                       = 64
 	minReserveFileBytes, maxReserveFileBytes = 256 << 10, 4 << 20
 	blockBytes                               = 4 << 10

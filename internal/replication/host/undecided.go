@@ -14,7 +14,8 @@ const undecidedReadBytes = 256 << 10
 type UndecidedError struct{ replica.Undecided }
 
 func (e *UndecidedError) Error() string {
-	return fmt.Sprintf("the outcome of log entries %d to %d is unknown until a further replica has disk space for them", e.Low, e.High-1)
+	return fmt.Sprintf("the outcome of log entries %d to %d is unknown until a further replica has disk space for them",
+		e.Low, e.High-1)
 }
 
 // VisitUndecided calls visit with each command of entries, and returns its first error. It fails

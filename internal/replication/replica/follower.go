@@ -94,7 +94,8 @@ func (r *Replica) isServing(member membership.Member) bool {
 	return f != nil && r.isResponsive(f) && !f.flags.Has(FlagIndexUnavailable)
 }
 
-// getHealth counts a follower as lagging until it has the last membership change, and so all that a demoted voter has acknowledged.
+// getHealth counts a follower as lagging until it has the last membership change, and so all that a demoted
+// voter has acknowledged.
 func (r *Replica) getHealth(member membership.Member) membership.Health {
 	f := r.followers[member.ReplicaID]
 	switch {

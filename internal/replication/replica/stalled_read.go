@@ -8,7 +8,8 @@ import (
 
 // Raft serves no read index before a leader's first commit, which never happens while its majority needs a follower
 // whose disk cannot store the log. Such a leader is stalled. It still has every acknowledged entry, so it confirms
-// its term itself, and names the entries whose commit it cannot decide. See journal/bugs/H84-full-lagging-node-stops-reads.md.
+// its term itself, and names the entries whose commit it cannot decide.
+// See journal/bugs/H84-full-lagging-node-stops-reads.md.
 
 // stalledReadBit marks the heartbeat contexts of requestStalledRead. Raft's own count from 1.
 const stalledReadBit = 1 << 63

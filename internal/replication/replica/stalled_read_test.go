@@ -31,7 +31,9 @@ func (d *driver) becomeStalledLeader(fullCount uint64, commands ...string) {
 }
 
 func (d *driver) respondWithFullDisk(from, term uint64, context []byte) {
-	d.receiveKind(KindRaft, FlagLacksDiskSpace, from, term, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Context: context})
+	d.receiveKind(KindRaft, FlagLacksDiskSpace, from, term, &raftpb.Message{
+		Type: raftpb.MsgHeartbeatResp.Enum(), Context: context,
+	})
 }
 
 // requestReadContext returns the context of the heartbeats for the read id.

@@ -6,7 +6,8 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-// AppendChangedKeys appends the keys of all records that the log entry data may change. It fails for a command that names none.
+// AppendChangedKeys appends the keys of all records that the log entry data may change.
+// It fails for a command that names none.
 func AppendChangedKeys(keys []record.Key, data []byte) ([]record.Key, error) {
 	_, commands, err := decodeEntry(data)
 	if err != nil {

@@ -16,7 +16,9 @@ func TestChangedKeysCoverEveryCommandOrFail(t *testing.T) {
 	appendKeys := func(commands ...statemachine.Command) ([]record.Key, error) {
 		return statemachine.AppendChangedKeys(nil, statemachine.EncodeEntry(statemachine.Header{}, commands))
 	}
-	keys, err := appendKeys(write, &statemachine.Purge{ID: 1, Filter: newPurgeFilter(t, record.Filter{}), Keys: []record.Key{purged}})
+	keys, err := appendKeys(write, &statemachine.Purge{
+		ID: 1, Filter: newPurgeFilter(t, record.Filter{}), Keys: []record.Key{purged},
+	})
 	require.NoError(t, err)
 	require.Equal(t, []record.Key{deleted.Key, purged}, keys)
 
