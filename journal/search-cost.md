@@ -87,6 +87,14 @@ The lower effort is 0.7 for the graph and half for the cells. Recall was 0.998 o
 | plain | 1.54, 1.67, 2.63 | 1.40, 1.11, 1.67 | 1.24, 0.83, 0.97 | 1.2x; 1.7x |
 | shifted | 3.15, 3.00, 3.91 | 1.91, 1.37, 1.34 | 1.46, 1.68, 1.43 | 2.3x; 2.2x |
 
+A rerun of 20,000,000 clustered rows on an idle machine was stopped after 780 s, while both builds were still inserting with 16 workers each. On a busy machine, 4,000,000 clustered rows took turns in the same way, for c303037 and 3ea7bb78.
+The gain with 4-bit codes is that of int8 codes at this size. Recall was 0.998, and at least 0.995 at the lower effort.
+
+| queries | 0.5.0 | default effort | lower effort | ratio of the medians |
+|---|---|---|---|---|
+| plain | 1.01, 0.91, 0.93 | 0.46, 0.51, 0.47 | 0.49, 0.41, 0.41 | 2.0x; 2.3x |
+| shifted | 1.74, 2.12, 1.91 | 0.97, 0.84, 1.00 | 0.87, 0.89, 0.81 | 2.0x; 2.2x |
+
 ## The roofline
 
 A clustered search among 20,000,000 rows reads 2,060 whole codes and 17,000 heads. One core reads 768 random bytes in about 90 ns, and 36 sequential ones in 3 ns,
