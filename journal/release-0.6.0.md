@@ -12,7 +12,9 @@ Most of them need only more writes. Two need a state that a small node does not 
 
 A switch that forces the conversion would have been shorter, but the archive would then not be what the released binary writes.
 The reader has 512 MiB, at which a rebuilt index would keep int8 codes, so its check of the metric shows that the checkpoint was read.
-The archive has 7.7 MB, against 2.4 MB for 0.5.0. Its embeddings repeat 8 or 16 values, but their codes hardly compress.
+On a saturated machine, the writer's last round took so long that the store had flushed it. An archive needs that round in the Raft log alone, so only `-save` now requires it.
+`TestReleasedFixtures` still replays such a round from each archive.
+The archive has 7.8 MB, against 2.4 MB for 0.5.0. Its embeddings repeat 8 or 16 values, but their codes hardly compress.
 
 ## The race stage
 

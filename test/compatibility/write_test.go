@@ -102,7 +102,9 @@ func writeFixture(t *testing.T, path string) {
 	w.runCommand("backup", filepath.Join(directory, backupName))
 	// The store ignores the part of its log that it has not synced.
 	w.Kill()
-	requireStoredRoundCount(t, directory, 2)
+	require.True(t, isRoundStored(t, directory, 1))
+	// On a slow machine, a periodic flush may have stored the last round too. Only a saved fixture must not have that.
+	require.False(t, *shouldSave && isRoundStored(t, directory, 2), "the store was flushed; run the test again")
 	sharedFiles, err := filepath.Glob(filepath.Join(directory, storePath, "log/*.shared"))
 	require.NoError(t, err)
 	require.NotEmpty(t, sharedFiles)
@@ -119,16 +121,14 @@ func writeFixture(t *testing.T, path string) {
 	packFixture(t, directory, w.expected, path)
 }
 
-// requireStoredRoundCount requires that the store has roundCount rounds, so that the next is only in the Raft log.
-func requireStoredRoundCount(t *testing.T, directory string, roundCount int) {
+// isRoundStored reports whether the writes of round are in the store, and not only in the Raft log.
+func isRoundStored(t *testing.T, directory string, round int) (isStored bool) {
 	require.NoError(t, openStoreCopy(t, directory).WithView(func(view *store.View) error {
-		for _, round := range []int{roundCount - 1, roundCount} {
-			encoded, err := view.GetRecord(record.NewKey(fmt.Sprint("m", firstUpsertNumber+round)))
-			require.NoError(t, err)
-			require.Equal(t, round < roundCount, encoded != nil, "whether the store has round %d", round)
-		}
-		return nil
+		encoded, err := view.GetRecord(record.NewKey(fmt.Sprint("m", firstUpsertNumber+round)))
+		isStored = encoded != nil
+		return err
 	}))
+	return isStored
 }
 
 // copyIndexCheckpoint replaces the index checkpoint of the destination data directory.
