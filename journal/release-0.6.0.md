@@ -32,7 +32,8 @@ most of them arithmetic on codes. Boosts, audits, partitioned facets and checkpo
 
 ## The long tier
 
-It had not run since 0.5.0. One of its tests failed: `TestMoveSurvivesCrashOfDestination/builder/after-reconcile` never reached its failpoint,
+Every test that only this tier has ran on 2 cores, with the planted bugs and one seed of the lag tests. The wide ranges of seeds did not, and the recall matrix ran 50 of its 190 cases.
+One test failed: `TestMoveSurvivesCrashOfDestination/builder/after-reconcile` never reached its failpoint,
 because a destination now receives a peer's index and reconciles nothing.
 
 | old case | new case | why it is as strict |
