@@ -19,3 +19,4 @@ That delay was not measured.
 
 **What remains.** A model tester of the fix saw the import stop in 4 of 4 first runs with syncs of 1.5 s, and in 1 of 4 resumed ones. It also stops with one endpoint. The cause is not traced.
 `h113_patch_import_stops_on_slow_disks.py` is expected to fail.
+It still showed with the code of 0.6.0, in which one patch takes 4.1 s at that sync time. From reading, a hedge that responds first makes the refusal unknown, which does not explain the case of one endpoint.

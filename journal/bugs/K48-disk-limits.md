@@ -22,7 +22,9 @@ On ext4 and XFS, 18,000 and 1,000 deletes succeeded before, and all did afterwar
 **Limit.** Freed blocks are exposed for the duration of one write. A program that retries without a pause wins some of them. Only files that are never freed would prevent that,
 and they would hold stale data beyond their end, which the store's formats do not allow.
 
-**Tests.** `TestProgramThatTakesEveryFreedByteGetsNoneOfTheReserve` and `TestChangesAreFreedSoonWhileTheDiskUsesItsReserve`.
+The programs that had reproduced H11, H12, H13 and L1 no longer exhaust the reserve. With reserve files truncated from outside, each reached its state again, and passed.
+
+**Tests.** `TestReserveFollowsUsedBytes` now expects the target of 50 MiB, which files of 4 MiB had rounded to 48. New are `TestProgramThatTakesEveryFreedByteGetsNoneOfTheReserve` and `TestChangesAreFreedSoonWhileTheDiskUsesItsReserve`.
 
 ## Large HTTP responses on a full disk
 
