@@ -358,3 +358,7 @@ A node took 5,190 bytes of disk per record at 10,000,000 records, and 6,590 unde
 | at most 7,000 bytes per change of `churn`, 0.05 MB/s at one edit a second, and disk use of 1.8x | 4,190; 0.19 MB/s after a load; 2.1x at 500,000 records |
 | searches with lists at most 2x a plain filtered one, and counts that do not scan | 2.4x in the index for any of 100 rare keywords. A count of several keywords or alternatives reads each match, or scans if that costs less: 14 ms for 100 keywords at 5,000,000 rows, and up to 25 ms for 16 alternatives. |
 | `group_by` at twice the cost of a plain search | met, unless a few sellers own the nearest 100 matches or more |
+
+## Recall on text
+
+With 0.5.0 at the latest, on 768-dimension LSA vectors of 63,000 Debian package summaries and with queries of four words, recall at k = 10 and 100 was at least 0.960 (`BenchmarkFiles` in `internal/index`).
