@@ -96,3 +96,20 @@ and about 50 on each of three nodes that share a machine's caches and cores.
 A price edit takes 15.5 µs on one node (busy, 300,000 x 64, batches of 250): apply 47%, the builder 21%, decoding and the coordinator 15%, and the Raft log 3%.
 The directory lookups are already prefetched for a whole entry, and take 4%. The read of the old record takes 17%, as one system call for each key, and no call reads scattered offsets.
 A cache of the log's last 8 MiB would serve about half of those reads under Zipf keys, and so save about 8%. That is computed, and it was not built. No single stage can reach the 6.7 µs of Redis.
+
+## Last attempts
+
+A later profile of `churn` (busy, 200,000 records) was as flat. The kernels for whole codes took 11% of the time, at about 50 ns for 768 bytes, which is one core's memory bandwidth.
+Counters showed that hints reach nearly all inserts of a follower: 87% need no search of layer 0, and 12% one of about 95 distances, where the leader computes 800.
+
+| change | own gain | verdict |
+|---|---|---|
+| A sorted query reads only the fields of the unindexed changes. It had read every embedding too, under the cache's mutex. | That loading was 1.6% of the CPU time, and grows with the lag. | Kept. |
+| The vote for a center normalizes with the SIMD kernel. | The scalar loop was 0.4%. | Kept. |
+| A cache of the data log's last 8 MiB, for apply's reads and the builder's | A price edit took 18.8, 19.6 and 19.5 µs, against 19.4, 20.0 and 19.8 at the same time. | Dropped. |
+| Profile-guided optimization, with `go build -pgo` and the profiles of five loads | 3-4% in a load, 2-7% in `churn`, and 6-8% for price edits. Two pairs, each at the same time on a starved machine. | Not adopted. |
+
+Wrong guess: that the cache would save the 8% computed above. It saved 2%, probably because the reads of busy keys were already the cheap ones.
+
+A `default.pgo` makes `go build ./...` compile every package twice, and the binary with it took 5 CPU minutes on a busy machine. The fault tests start nodes from their own
+test binaries, which would not get the profile, so the released code would not be the tested code. An operator can still build with a profile from `/debug/pprof/profile`.
