@@ -104,6 +104,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Admission control](admission.md)
 - [One queue for admission, and reports on demand](admission-queue.md)
 - [A window of their own for plain embeddings](plain-embeddings.md)
+- [The main job against 0.5.0 and the first working version](main-job.md)
 - [Search latency in a write burst](burst-latency.md)
 - [Limiting writes for a replica that is behind](catch-up-limit.md)
 - [One owner for overload decisions](overload.md)

@@ -47,7 +47,7 @@ During `Prepare` the processors are full, so only the end of a batch was left to
 
 ## Against 0.5.0
 
-[performance.md](../docs/reference/performance.md#indexing-at-768-dimensions-a) has the ranges. These medians of three alternating runs include the changes to the store:
+[main-job.md](main-job.md) has later runs. These medians of three alternating runs include the changes to the store:
 
 | | 0.5.0 | now | target |
 |---|---|---|---|
