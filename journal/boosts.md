@@ -120,6 +120,10 @@ So eight times the rows cost 2.4 to 4 times as much. At 20,000,000 rows, the fir
 Like any threshold algorithm over two independent orders, the search must go down both until their prefixes share a page of rows, which takes work in proportion to the square root of the rows at least.
 The order by factor also has no index, so each of its rows costs a walk over 50 others. A cache of each node's highest factors would remove that part, about a quarter of the time, and was not built.
 
+A fault test found that a grouped search omitted groups when a boost's filter named the field of `group_by`. The group selector took its bound on the number of groups
+from the stratum's filter, although it also holds the results of earlier rounds. It now uses the request's filter. For the same reason, the bound from the number of
+keywords is dropped once they change between rounds.
+
 ## What failed
 
 The recall is far above its target, so we tried to spend that margin. Cells are the codes measured and the recall, for 200,000 rows of 128 dimensions, where a plain search measures 880.

@@ -60,5 +60,12 @@ func (r *GroupReader) AppendGroups(groups []record.Group, rows []uint32) []recor
 // has returned. There is none if a row had no value, or once the keywords have changed.
 func (r *GroupReader) GetMaxGroupCount() int { return r.maxGroupCount }
 
+// ExtendMaxGroupCount makes that bound cover the groups of earlier, a reader of the same field that may be closed.
+func (r *GroupReader) ExtendMaxGroupCount(earlier *GroupReader) {
+	if r.dictionaryEpoch != earlier.dictionaryEpoch || r.maxGroupCount != earlier.maxGroupCount {
+		r.ClearMaxGroupCount()
+	}
+}
+
 // ClearMaxGroupCount removes that bound, which does not cover the groups of another reader.
 func (r *GroupReader) ClearMaxGroupCount() { r.maxGroupCount = math.MaxInt }

@@ -47,7 +47,7 @@ type GroupSelector[T any] struct {
 	counts        map[record.Group]int
 }
 
-// NewGroupSelector makes results apply grouping. It runs under the lock, and filter is that of r.
+// NewGroupSelector makes results apply grouping. It runs under the lock, and every item of results matches filter.
 func NewGroupSelector[T any](
 	r *Reader, filter record.Filter, grouping *Grouping, results *TopN[T], getGroup func(T) record.Group,
 ) (*GroupSelector[T], error) {

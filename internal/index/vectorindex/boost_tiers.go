@@ -21,6 +21,8 @@ type factorTier struct {
 	floor float64
 	// filter matches at least those rows, so that the field indexes and the tags of the cells can find them.
 	filter record.Filter
+	// requestFilter is the search's filter without the tier's. The results of earlier rounds match only that.
+	requestFilter record.Filter
 	// share is the estimated share of the filter's matches that are in the tier.
 	share float64
 	// sampledShare is the tier's estimated share of all rows, or 0 if the sample has none of its rows.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/fieldindex"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
@@ -29,6 +30,8 @@ type boostedSearch struct {
 	request *SearchRequest
 	scorer  boost.VectorScorer
 	results []Candidate
+	// groupReader is that of the last round, or nil without a Grouping.
+	groupReader *fieldindex.GroupReader
 	// minScore is that of the last result, or 0 while there is room for more.
 	minScore float64
 	// sample and matchCount are from the first round.
@@ -99,7 +102,7 @@ func (b *boostedSearch) searchStratum(ctx context.Context, stratum *factorStratu
 func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighborCount int) (maxBaseScore float64, _ error) {
 	request := *b.request
 	if request.tier = tier; tier != nil {
-		request.Filter = intersectFilters(request.Filter, tier.filter)
+		tier.requestFilter, request.Filter = request.Filter, intersectFilters(request.Filter, tier.filter)
 	}
 	if request.Exact || request.IsExhaustive || neighborCount > maxNeighborCount {
 		neighborCount = 0
@@ -113,6 +116,12 @@ func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighbor
 	defer s.Close()
 	if err := s.makePlans(); err != nil {
 		return 0, err
+	}
+	if s.groups != nil {
+		if b.groupReader != nil {
+			s.groups.Reader.ExtendMaxGroupCount(b.groupReader)
+		}
+		b.groupReader = s.groups.Reader
 	}
 	for _, candidate := range b.results {
 		s.results.Add(candidate)

@@ -26,7 +26,11 @@ func (s *search) startGrouping() error {
 	if s.request.Grouping == nil {
 		return nil
 	}
-	selector, err := rowtable.NewGroupSelector(s.Reader, s.request.Filter, s.request.Grouping, &s.results,
+	filter := s.request.Filter
+	if tier := s.request.tier; tier != nil {
+		filter = tier.requestFilter
+	}
+	selector, err := rowtable.NewGroupSelector(s.Reader, filter, s.request.Grouping, &s.results,
 		func(candidate Candidate) record.Group { return candidate.Group })
 	if err == nil {
 		s.groups = &groupSelector{GroupSelector: selector}
