@@ -159,7 +159,8 @@ Five alternating opens of that store, on a VM from which the host withheld half 
 | CPU time of the opening thread, s | 2.0, 2.8, 2.6, 2.6, 2.5 | 1.1, 1.0, 1.1, 1.5, 1.2 |
 | wall time, s | 10.7, 15.8, 13.2, 16.5, 14.7 | 4.2, 2.6, 5.3, 4.8, 5.0 |
 
-The replay of the store's log is the rest, and can reach eight times the checkpoint's size. Checkpoints twice as often would halve it, but add an eighth to the bytes of the main stream.
+**A whole restart was not compared with `c303037`:** the busy machine loaded only 3,000 records a second, and the idle one was taken.
+The replay of the store's log is the rest of its open, and can reach eight times the checkpoint's size. Checkpoints twice as often would halve it, but add an eighth to the bytes of the main stream.
 
 ## Not built
 

@@ -171,6 +171,10 @@ It withheld 282, 178 and 4 s from the runs of the first eight scenarios, and 282
 The nine runs of `replace-zone`, `burst` and `burst-replace` are invalid, because I gave their driver one core. Five were overloaded before any event, with up to 78% unserved,
 while the same layout on other cores was not. `burst` took 23,496, 26,590 and 21,787 changes/s, at a search p99 of 1,166, 330 and 652 ms. None had a wrong answer.
 
+They ran again on commit d70a24f9, with two cores for the driver, one at a time on 8 cores of a busy machine. The event came after 20 s, and a run lasted 66 s.
+Goodput with the replacement was 103%, 97% and 89% of that without. These nodes took nearly all of the burst, so that is an easier test than the target's, which starts from half of the capacity.
+The burst's search p99 was 6.9, 2.9 and 4.5 times that before it. Of the 18 windows after the events, 14 met every target. Three of the misses are from one run of `replace-zone`, in which a probe's sync took 81 ms.
+
 ## A spare beside full nodes
 
 A successor could fill as far as the shard's other nodes. Nodes of one size estimate their capacities about 1% apart, so beside nodes that were 90% full, a spare waited 15 to 33 s
