@@ -128,6 +128,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [One message per node and step of a batch](batch-messages.md)
 - [Runs on 60 and 200 machines](large-runs.md)
 - [60 and 200 nodes as processes of one machine](many-processes.md)
+- [The whole job on 60 machines](sixty-machines.md)
 - [One node with its share of the whole job](full-node.md)
 
 ## Interfaces
