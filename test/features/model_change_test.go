@@ -60,7 +60,7 @@ func (c *testCluster) fillEmbedding(name string, model embeddingModel, onProgres
 			if result.Error == nil {
 				filledCount++
 			} else {
-				require.Equal(c.t, client.VersionConflict, result.Error.Code, result.Error.Message)
+				c.requireLastFailure("VERSION_CONFLICT", result.Error.Code == client.VersionConflict, result.Error.Message)
 			}
 		}
 		query.Cursor = page.NextCursor

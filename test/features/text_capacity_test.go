@@ -45,9 +45,17 @@ func (c *testCluster) fillWithText(random *rand.Rand, start int) (end int) {
 		})
 		require.NoError(c.t, err)
 		if err := client.GetFirstError(response); err != nil {
-			require.Equal(c.t, client.CapacityExceeded, client.GetCode(err), "%v", err)
+			c.requireLastFailure("CAPACITY_EXCEEDED", client.GetCode(err) == client.CapacityExceeded, err.Error())
 			return start + batchSize
 		}
+	}
+}
+
+// requireLastFailure requires that an operation's last attempt failed with codeName. The operation has that code,
+// unless a leader change has left the outcome of an earlier attempt unknown.
+func (c *testCluster) requireLastFailure(codeName string, hasCode bool, message string) {
+	if !hasCode {
+		require.Regexp(c.t, "an attempt may have been applied, and .* failed with "+codeName, message)
 	}
 }
 
