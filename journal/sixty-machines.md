@@ -9,7 +9,7 @@ All runs used `scripts/fleet` on AMD EPYC VMs of 8 vCPUs and 32 GiB, with AVX-51
 because a disk had 22 GiB. Each figure is from one run.
 
 **The hosts were oversubscribed.** Of 76 machines, the six that were worst in a 10 s test of processors and disk were left out. In the first burst, the median node still lost 15% of its time to its host,
-and 17 of the 60 lost over a quarter, up to 59%. Which ones changed from run to run. So the test predicted little, as [once before](large-runs.md#wrong-guess).
+and 21 of the 60 lost over a quarter, up to 59%. Which ones changed from run to run. So the test predicted little, as [once before](large-runs.md#wrong-guess).
 
 ## A rehearsal on six nodes
 
@@ -58,9 +58,45 @@ The same cluster, refilled to 400,000,000, ran the first 96 s of the schedule wi
 The first driver's samples had 1.4 to 7.2% refused, and about 3% in the second half. But only three nodes refused anything, although six machines lost 45 to 60% of their time.
 
 Those three were the drivers' `--endpoints`. The Go client sent writes to leaders and searches to the node whose turn it was, but all 12,500 key reads a second to its configured endpoints.
-In run 1, two of them had used 6,000 CPU seconds, against about 4,700 for most nodes. Earlier runs had probably listed more endpoints. A client of a large cluster now sends each key read to a random leader.
+In run 1, two of them had used 6,000 CPU seconds, against a median of 4,700. A client of a large cluster now sends each key read to a random leader.
 
-A further run on that cluster was abandoned before it began: the node that run 2 had lost came back after its spare had succeeded it, and the moves outlasted the budget.
+A further run on that cluster was abandoned before it began: the node that run 2 had lost came back after its spare had succeeded it, and the moves would have overlapped the run.
+
+## Run 3: 100,000,000 listings (the code of 866fc754)
+
+The budget left no time for another full load, so this run had a quarter of the listings, the same rates, and half of the durations. One node was again minutes behind after the load.
+I stopped it 40 s before the run, in place of the scheduled loss, so its spare took over during the burst.
+
+| period | writes refused | write p99 | search p50, p99 | reads not served | highest lag |
+|---|---|---|---|---|---|
+| steady, 20 s | 0 | 11,502 ms | 134, 5,587 ms | 6,975 | 0.7 s |
+| 360,000 changes/s beside the repair, 30 s | 0.15% | 1,539 | 130, 595 | 1 | 1.9 |
+| its next 30 s | 0 | 355 | 98, 257 | 0 | 0.9 |
+| steady, 129 s | 0.002% | 548-737 | 64-78, 205-535 | 3 | 0.5 |
+| purge, 46 s | 0 | 215 | 72, 171 | 0 | 0.5 |
+| crash, 30 s | 0 | 270 | 76, 197 | 0 | 0.2 |
+| slow machine, 25 s | 0 | 162 | 68, 160 | 0 | 0.2 |
+| a silent zone, 45 s | 0.006% | 304 | 77, 231 | 4 | 0.4 |
+| its reboot, 75 s | 0 | 233 | 73, 179 | 0 | 0.8 |
+| **all, 431 s** | **0.025%** | 1,087 | 78, **409** | **0.12% of the key reads** | 1.9 |
+
+**It does not count**, for its search p99 and for those key reads. There was no violation, a tenth of the ids were read back, `verify` passed, and recall was at least 0.997.
+The burst refused 0.07% instead of 5.3%. The smaller index has a share in that, which these runs cannot separate from the two fixes.
+
+Nearly all unserved reads fell in the first 20 s, when requests took up to 14 s. The first driver's samples show no such stall, and most of those reads were never sent, so I suspect the machine of another driver.
+The short runs below had it too, with both releases. I did not find its cause.
+
+## Write capacity per node (the code of 866fc754)
+
+The same machines ran as ten clusters of 6, and then as one of 60, with 1,000,000 records on a node, for 14 s each.
+
+| mix | each of the ten | their sum | one of 60 | ratio | ratio to ten times the slowest |
+|---|---|---|---|---|---|
+| `marketplace` | 171,000-273,000/s at 89-107 µs | 2,371,000/s | 1,082,000/s at 136 µs | **46%** | 63% |
+| `churn` | 69,000-160,000/s at 171-245 µs | 1,204,000/s | 761,000/s at 235 µs | **63%** | 110% |
+
+The target of 90% is missed. Every batch waits for the slowest of 60 shards, so `churn` runs at the pace of the slowest machines. `marketplace` also pays for [its smaller calls](many-processes.md#write-capacity-per-node).
+Shares of the keys that follow each machine's speed would not help here, since the slow machines changed within minutes.
 
 ## Is the latency that of the machines?
 
@@ -75,5 +111,4 @@ Release 0.4.0 had a search p99 of 68 ms on other such machines. To separate the 
 | sorted queries alone: CPU each | 7.8-9.6 ms | 5.3-5.7 ms |
 
 So 0.5.0 would not have counted here either. This release takes a quarter less CPU time, and has a median that is up to a quarter higher, as [batch messages](batch-messages.md#measurements) had shown on 30 nodes.
-Both builds had a p99 of 3 to 9 s in the runs with writes, which had only two endpoints for all key reads, and were too short to get past their start.
-
+Both builds had a p99 of 3 to 9 s in the runs with writes, which consisted mostly of the start that run 3 shows.

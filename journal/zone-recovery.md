@@ -25,6 +25,7 @@ A spare is a node that gets a label only in that way. The first version labelled
 needed 7 moves instead of 3. New nodes now wait for up to 3 s while such a node may have missed only a poll.
 
 Repairs split shards only down to 2,097,152 records, so they cannot multiply them without bound: `TestRepeatedRepairsBoundTheShardCount` loses 30 nodes in turn. A spare causes no split.
+A spare that was down with its zone [waits for the zone's other nodes](sixty-machines.md#a-rehearsal-on-six-nodes).
 
 ## Readiness
 
