@@ -8,6 +8,17 @@ Model testers collected these from the documents, the journal and the code of 0.
 | K16 | A discarded 60-node run reported stale versions. The driver was blamed, without proof. It did not repeat on 15 to 20 nodes. | observed once |
 | K28 | Two destinations of a repair vanished in a run with 20,000,000 records per node. Memory exhaustion is not excluded: see B8 and H3. | observed once |
 
+## From reading the last changes before 0.6.0
+
+None was reproduced, and none loses data.
+
+- On a full disk, a large HTTP page of frequently written records may be cut off in every retry, because each record is read again while it is sent.
+- When a write call has room for one shard, a shard that keeps answering `UNAVAILABLE` stays first, and delays that leader's other shards until its retry timeout.
+- After a rollback to 0.5.0 and a second upgrade, the reserve files may hold twice the reserve until they are released.
+- `listUndecidedKeys` also caches a failed read of the log, so that shard refuses key reads until its term or its undecided entries change.
+
+[On 60 machines](sixty-machines.md), the first seconds of several runs had latencies of up to 14 s, with 0.5.0 too. The cause was not found.
+
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
