@@ -6,6 +6,9 @@ It extended the two drivers of the [previous test](review-blobs-shipping-and-cod
 
 **It found no lost write, and no stale, resurrected or damaged record.** Its own changes are one fix and three tests, which no other model has reviewed.
 
+**It missed one wrong answer, which `TestSeededTextSchedules` found.** From the search per filter boost until 62752dd7, a boosted vector search with `group_by` omitted groups if a boost named the group's field.
+One driver sent groups and the other boosts, and neither sent both. The second now does. It reports 15 omissions in 40 s on d70a24f9, and none after the fix.
+
 ## Findings
 
 | finding | state |
@@ -44,6 +47,18 @@ The counts of faults include some that were skipped because a repair was running
 | Orders of two and three keys with cursors, among 30,000 records, during other writes and 17 kills | 817 of 817 queries, with 13,670 pages, equal a sort. |
 | Boosted text searches among 80,000 records, while the boosted fields change and nodes fail | 300 of 300 equal a scan. |
 
+## After the last fixes
+
+A full batch has these scenarios: an upgrade from 0.5.0 with a rollback and the finalization; kills, pauses, reboots, partitions, lost packets and slow disks;
+power losses and full, frozen, failing, emptied and restored disks; joins, splits and decommissions; lost zones of 15 nodes; and those of the first table.
+
+| commit | histories | faults | acknowledged writes | checked reads | violations |
+|---|---|---|---|---|---|
+| 88f8ad9a | 12 | 156 | 1,029,000 | 123,000 | 0 |
+| d70a24f9 | 11 | 183 | 1,440,000 | 280,000 | 0, without boosted groups |
+
+The scripts of the [earlier test](review-imports-counts-and-recovery.md) for counts, hybrid searches, updates, source versions, imports and the Python client were repeated at c14424dd or 88f8ad9a, and found nothing.
+
 ## Planted errors
 
 The previous checker missed a third of the counts that were off by one, because concurrent writes make a range of counts legal.
@@ -57,6 +72,7 @@ Now 95% of the counts select one tenth or less of the ids, which meanwhile get o
 | A lost record; a stale version; an omitted neighbor; a reversed page | 1,146 of 1,150; 1,058 of 1,063; 1,038 of 1,048; 1,094 of 1,100 |
 | An omitted or repeated change of `with_existing` | 79 of 90, and 36 of 36 since the checker knows when a copy ended |
 
+The other driver's checker detected 41 of 41 kinds of corruption in one history, and 40 in another, where it accepted a count of 0 that named shard 1 as missing. That cluster began with one shard.
 A concurrent write or a tie can make a changed answer legal. A server that adds 1 to one count in 200 was detected 6 times in a run of 30 s.
 
 ## Runs that failed for the tester's mistakes
@@ -93,6 +109,17 @@ So do originals that meet a recovered copy, until their own voter returns. "The 
 | `TestCopiedClusterNeverContactsTheOriginal`, `TestRestartedNodeIgnoresACopyOfItsClusterInJoin` | `TestForkRunsBesideItsOriginals` | As strict for both sides' data. A copy now waits for `fork`. |
 | `TestPreviousReleaseRefusesWhatItWouldDrop` | `TestPreviousReleaseRefusesNewRequestFields` | Narrower: one request instead of eight, because the markers that the others tested are gone. |
 | `TestInitBeforeAnUpgradeRefusesNewFields` | None ran this release's `backup` and `restore` against the previous one. | **Restored** as `TestBackupAndRestoreWorkWithNodesOfThePreviousRelease` |
+
+The model also read every test file that lost more than line breaks from 0e06b183 to d33c8795. `docs/reference/guarantees.md` did not change. No fault test's limit, timeout or seed changed. These edits are less strict, or different:
+
+| edit | verdict |
+|---|---|
+| 16 index tests skip the race detector. | Less strict. They are single-threaded, and still run without it. |
+| `TestWriteFixture` requires an unflushed last round only with `-save`. | Less strict. On a slow machine, its regular run may not replay the Raft log. The saved fixture still does. |
+| The scripts of K48 and H146 are gone. | Their successors use simulated disks and no slow link. What remains of K48 is a known issue without a test. |
+| The script of H84 sends counts instead of key reads. | It follows the fix, which has its own tests, but is no longer deterministic. |
+| The simulation's `rollbacks` profile has more faults and elections. | Stricter, although each seed has another schedule. |
+| `TestReplicaResumesServingWellWithinTheBound`; the reserve's sizes | They follow changes of behavior. No document promised the former values. |
 
 ## Not tried
 
