@@ -50,8 +50,10 @@ func (r *run) updateFieldStatus(change func(*FieldStatus)) {
 	r.fieldStatus.Store(&status)
 }
 
-// startFields publishes the fields of an index that was just created or loaded.
-func (r *run) startFields(saved backfillPosition) error {
+// startFields publishes the fields of an index that was just created or loaded. Unless storedSchema is nil, it is
+// applied before the latest schema, so that a field that was dropped after the checkpoint and added again during the
+// load gets a backfill, which can be suspended.
+func (r *run) startFields(saved backfillPosition, storedSchema *record.Schema) error {
 	indexed := record.CollectFieldIDs(r.index.GetFields())
 	saved.Fields &= indexed
 	r.backfill.backfillPosition = saved
@@ -59,6 +61,11 @@ func (r *run) startFields(saved backfillPosition) error {
 		Complete: indexed &^ saved.Fields, Pending: saved.Fields,
 		HasPendingComponents: len(r.index.ListPendingIDs()) > 0,
 	})
+	if storedSchema != nil {
+		if err := r.indexFields(storedSchema); err != nil {
+			return err
+		}
+	}
 	return r.applySchema()
 }
 

@@ -356,3 +356,29 @@ func TestReadyFieldIsBackfilledWithoutAReserve(t *testing.T) {
 		})
 	}
 }
+
+// The checkpoint precedes the drop of the field, the stored schema follows it, and the node has missed the second add.
+func TestMissedFieldStaysPendingIfTheCheckpointPrecedesItsDrop(t *testing.T) {
+	fs, dropped, puts := vfs.NewMem(), *machinetest.Schema, newKeywordPuts(20_000)
+	dropped.Dropped = record.NewFieldSet(1)
+	node := startNode(t, fs)
+	defer node.close()
+	node.applyInBatches(puts[:100])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	node.builder.Close()
+	node.applyInBatches(puts[100:])
+
+	node.builder = builder.New(builder.Config{
+		FS: fs, CheckpointPath: checkpointPath, Store: node.store, Logger: newErrorLogger(t),
+		Index: index.Config{Schema: &dropped, Budget: memory.NewBudget("index", 8<<20), Workers: 2},
+	})
+	node.feeds[0] = node.builder.Attach(node.state)
+	node.builder.SetSchema(machinetest.Schema)
+	node.builder.Start()
+	require.Eventually(t, func() bool {
+		return node.feeds[0].GetProgress().IndexFull || node.builder.GetFieldStatus().BlockedReason != ""
+	}, waitTimeout, time.Millisecond)
+	require.False(t, node.feeds[0].GetProgress().IndexFull)
+	node.waitUntilIndexed()
+}
