@@ -60,6 +60,7 @@ These are three alternating pairs on an idle 32-core AMD EPYC, with the test's p
 | p99 during the drop and the 10 s after it | 10.2 to 13.9 ms | 10.7 to 12.5 ms |
 | duration of the fill | 8.3 to 9.7 s | 11.4 to 12.1 s |
 
+The rise while a node is killed came from [the timers of a failover](crash-failover.md), which were shortened afterwards.
 No write was refused, the recall was at least 0.994, and the removal took 2.4 to 2.9 s. On saturated cores, two runs with chunks had ratios of 1.1 and 2.8.
 
 | one node, median | old embedding | both | after the drop |

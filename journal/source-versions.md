@@ -67,6 +67,19 @@ The last step cut compaction from 9.6% to 3.2% of one profile of `marketplace`, 
 Throughput fell by 1% and 10%. The goal of 10% is thus met for throughput, and missed by 1 to 4 points for CPU time. A profile attributes about half of that to markers.
 The rest may be the source version in every message, record and change, or noise. These nodes have 50 markers for each record; the target has about one. That size was not measured.
 
+### A second attempt
+
+The gRPC decoder reads an operation's frequent members itself, but left `source_version` to reflection. It now decodes that too. Two clusters were then profiled over two rounds of both mixes, on three busy cores,
+and scaled to equal time in the index, which does the same work in both. Markers added 10.0% (18% before the scaling):
+
+| added work | share of the CPU time without source versions |
+|---|---|
+| Pebble's compactions | 7.3% |
+| Apply | 1.5% |
+| All else | 1.2% |
+
+So the earlier guess, that half of the cost lay in the messages, no longer holds. Markers have random keys, so each new one is merged with those of its whole generation, through a memtable of 1 MiB.
+
 ## Tests
 
 The checker's register keeps a source version across deletes. Three planted mistakes each failed `TestSeededEventSchedules`: a purge that leaves no marker,

@@ -9,6 +9,10 @@ The first version cost a node 15 to 22% more than a price edit in batches of 100
 as records are, it is 6% on average (16.4 against 15.5 µs). Single writes cost 11% more (232 against 208 µs), and rounds differ by about as much. Both are from three alternating
 rounds on 8 busy cores of an AMD EPYC. Adding up the increments of one entry was not built, because each needs its own version, value and change.
 
+Once the decoder read a price edit without reflection, the gap was 10% to 28% again. A profile of batches attributed it to the map of increments, which reflection still filled (3.7% of the nodes' time),
+to an allocation for each sum (2.0%), and to compacting the larger saved results (2.7% more). The decoder now reads increments too, and sums and their messages are allocated in blocks.
+The saved value remains, because a retry must return it.
+
 ## Updates by filter
 
 An update is a purge whose command has a patch. Jobs, limits, listing, cancellation and progress are the purge's.
