@@ -34,3 +34,15 @@ Handling it again later is the same as a delay in the network, which Raft tolera
 | Wake the sleeping writes when the table changes | Their sleeps double from 1 ms too, so they add at most the time already spent. |
 
 A machine that loses power closes no stream, so its shards still wait for the election timeout of 500 ms.
+
+## The whole change of model
+
+`TestChangeOfModelUnderLoad` ran with 100,000 records and pauses of 5 s, on 6 cores of a machine whose other cores built indexes. The machine's speed varied, and only three of six runs finished in the time available.
+
+| build | p99 before | during the fill | while a node is killed and restarts | during the drop |
+|---|---|---|---|---|
+| Before | 28 ms | 49 ms | 83 ms | 42 ms |
+| After | 19 ms | 45 ms | 65 ms | 56 ms |
+| Before | 10 ms | 22 ms | 51 ms | 10 ms |
+
+No write was refused. These runs show no gain, and the target of 2x is not met. The first two also failed the test's own checks, and the second was above 2x in the fill and the drop, without any kill.

@@ -46,3 +46,27 @@ After the mixes and a purge, Redis needed an `ef` of 4,000 and 16 ms for an unfi
 The first driver built two Lucene indexes of 2,000,000 rows, with 7-bit and with 1-bit codes. That took 11 minutes on 17 cores, and tuning six methods took 7 more.
 In that one pass, the 7-bit index won two classes: "category 9%, other" with 15 ms, and "same 9% and price 10%" with 2.9 ms. faiss is faster in both. It needed 16 ms for an unfiltered search, against 11 to 14, and 8.3 ms for "price 1%", against 4.7.
 So the driver now builds only the 1-bit index.
+
+## All three libraries in one run
+
+Two runs were stopped by their time limit while Lucene was tuned for the last class, so neither has the three timed passes. The first gave the manual's column for Lucene.
+These are the tuning passes of the second, on 1,000,000 rows and a busy AMD EPYC with AVX2, in ms at a recall of at least 0.95. Lagbound's times include the driver's checks of the others' answers.
+
+| class | Lagbound, tuned | faiss | Lucene | ratio to the faster |
+|---|---|---|---|---|
+| unfiltered | 0.47 | 2.62 | 2.43 | 5.2x |
+| category 9%, same | 0.34 | 2.48 | 1.61 | 4.7x |
+| category 9%, other | 0.89 | 1.47 | 7.14 | 1.6x |
+| category 1%, same | 0.26 | 1.39 | 1.23 | 4.7x |
+| category 1%, other | 0.98 | 2.31 | 2.64 | 2.4x |
+| 100 categories, 10% | 0.87 | 1.21 | 5.69 | 1.4x |
+| 90 other categories, 33% | 1.05 | 1.73 | 4.96 | 1.6x |
+| price 10% | 0.64 | 1.45 | 3.88 | 2.3x |
+| price 1% | 1.00 | 1.11 | 2.28 | 1.1x |
+| price 0.1% | 0.41 | 1.60 | 0.66 | 1.6x |
+| same 9% and price 10% | 0.80 | 1.15 | 2.70 | 1.4x |
+| other 9% and price 10% | 1.44 | 1.81 | 3.08 | 1.3x |
+| other 1% and price 1% | 0.30 | 6.59 | 0.20 | 0.7x |
+| large seller | 0.74 | 1.53 | unfinished | 2.1x |
+
+The target of 2x is met in 6 of 14. Lucene comes closest where a filter leaves at most a few thousand rows, whose 1-bit codes it scans, and it wins at 100 rows.

@@ -80,6 +80,16 @@ and scaled to equal time in the index, which does the same work in both. Markers
 
 So the earlier guess, that half of the cost lay in the messages, no longer holds. Markers have random keys, so each new one is merged with those of its whole generation, through a memtable of 1 MiB.
 
+Two ways to merge less then ran side by side, on 4 cores each of a busy AMD EPYC. Cells are the added CPU time over six rounds of `marketplace` and five of `churn`. Single rounds ranged from -9% to 41%.
+
+| build | `marketplace` | `churn` |
+|---|---|---|
+| As it is, with 512 MiB | 15% | 18% |
+| With 8 GiB, and so a larger memtable | 12% | 13% |
+| With 512 MiB, and a new generation every 8 s | 9% | 15% |
+
+The goal is still missed, and the decoder's gain is below the noise. Short generations were not kept: they miss it too, and every create that needs a lookup would read each of them.
+
 ## Tests
 
 The checker's register keeps a source version across deletes. Three planted mistakes each failed `TestSeededEventSchedules`: a purge that leaves no marker,

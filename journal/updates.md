@@ -11,7 +11,7 @@ rounds on 8 busy cores of an AMD EPYC. Adding up the increments of one entry was
 
 Once the decoder read a price edit without reflection, the gap was 10% to 28% again. A profile of batches attributed it to the map of increments, which reflection still filled (3.7% of the nodes' time),
 to an allocation for each sum (2.0%), and to compacting the larger saved results (2.7% more). The decoder now reads increments too, and sums and their messages are allocated in blocks.
-The saved value remains, because a retry must return it.
+The saved value remains, because a retry must return it. The gain of these changes was not measured.
 
 ## Updates by filter
 
