@@ -143,7 +143,7 @@ A cold load takes 1.35-1.37 times the read after creates, which meets the target
 A warm load takes 74-101 CPU seconds, or 2.3-3.2 s on all cores, so only less work can reach 3x. Validating the edges is the largest part, with 16 s.
 In a cold, churned load the disk idled for 1.0 s during that validation and the relinking, before the cells' log was read. Prefetching that log there is the next step.
 
-Not measured: a whole node's restart at this size, which adds the store's serial load of its directory (beside the index's) and the replay;
+Not measured: a [whole node's](#a-whole-node) restart at this size, which adds the store's serial load of its directory (beside the index's) and the replay;
 a checkpoint with text; and one with 4-bit codes, whose smaller files leave less time to hide the other steps.
 
 ## A whole node
@@ -159,8 +159,20 @@ Five alternating opens of that store, on a VM from which the host withheld half 
 | CPU time of the opening thread, s | 2.0, 2.8, 2.6, 2.6, 2.5 | 1.1, 1.0, 1.1, 1.5, 1.2 |
 | wall time, s | 10.7, 15.8, 13.2, 16.5, 14.7 | 4.2, 2.6, 5.3, 4.8, 5.0 |
 
-**A whole restart was not compared with `c303037`:** the busy machine loaded only 3,000 records a second, and the idle one was taken.
 The replay of the store's log is the rest of its open, and can reach eight times the checkpoint's size. Checkpoints twice as often would halve it, but add an eighth to the bytes of the main stream.
+
+The whole restart was measured last, on an idle 32-core AMD EPYC VM whose disk held two nodes of 6,188,000 x 768 with four fields. Each release loaded its own node, with one replica of three shards.
+Each of three alternating runs had 5 s of `churn` at 6,000 changes/s, a SIGKILL, a cold start, another SIGKILL and a warm start. Cells are seconds, and the new build has the reservation.
+
+| | `c303037`, cold | now, cold | `c303037`, warm | now, warm |
+|---|---|---|---|---|
+| until `/readyz` passes | 4.0, 4.3, 4.4 | 4.3, 4.8, 6.0 | 2.7, 2.9, 3.0 | 2.7, 3.0, 4.3 |
+| the index's load | 3.5, 3.6, 3.8 | 2.6, 2.8, 3.5 | 2.5, 2.6, 2.8 | 1.8, 1.9, 2.5 |
+| the store's open | 3.3, 3.6, 3.6 | 4.1, 4.5, 5.8 | 2.4, 2.5, 2.8 | 2.5, 2.7, 4.1 |
+
+**The target is missed, and a restart is no faster than before.** The host withheld 7 s from the new build's third run. The store hides the index's gain, so my guess that the index is the longest path
+was wrong for 32 cores. The length of each store's replay was not recorded, and may explain their difference. The time of reading the files was not measured here.
+The next step is to divide the store's checkpoint and replay by hash range among the processors.
 
 ## Not built
 
