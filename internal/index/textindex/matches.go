@@ -60,10 +60,15 @@ func (r *Reader) resetMatchSet(current *segment) *matchSet {
 
 func (r *Reader) findMatches(current plannedSegment) *matchSet {
 	set := r.resetMatchSet(current.segment)
-	set.words = bitmaps.Get().(*bitmapWords)
+	r.fillMatchSet(set, current)
+	return set
+}
+
+// fillMatchSet requires an empty set.
+func (r *Reader) fillMatchSet(set *matchSet, current plannedSegment) {
+	set.segment, set.words = current.segment, bitmaps.Get().(*bitmapWords)
 	clear(set.getBitmap())
 	r.evaluator.FindMatches(current.Segment, current.entries, set.getBitmap())
-	return set
 }
 
 // filterRows compacts rows to those that are in scope.
@@ -78,7 +83,9 @@ func (r *Reader) filterRows(source rowtable.Source) []uint32 {
 // VisitMatches passes each row that matches throughout the call to visit at least once, under the lock. A caller that
 // needs each row once, as facets do, collects them in a row bitmap.
 func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer) error {
-	var set *matchSet
+	// The set is not in r.matchSets, which visit changes if it calls FilterRows.
+	var set matchSet
+	defer set.release()
 	nextWord, maxRowCount := 0, cmp.Or(source.MaxRowsPerSlice, postings.MaxDocuments)
 	visitRows := func() {
 		rows := r.filterRows(source)
@@ -89,8 +96,9 @@ func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer
 	return r.visitSegments(source, segmentVisitor{
 		visit: func(current plannedSegment) bool {
 			documents, isListed := r.evaluator.ListMatches(current.Segment, current.entries, maxRowCount)
-			if set, nextWord = nil, 0; !isListed {
-				set = r.findMatches(current)
+			set.release()
+			if nextWord = 0; !isListed {
+				r.fillMatchSet(&set, current)
 				return true
 			}
 			r.rows = current.AppendDocumentRows(r.rows[:0], documents)
@@ -98,7 +106,7 @@ func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer
 			return true
 		},
 		resume: func() (isDone bool) {
-			if set == nil {
+			if set.words == nil {
 				return true
 			}
 			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, maxRowCount)

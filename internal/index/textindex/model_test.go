@@ -214,6 +214,17 @@ func (f *fixture) readAnswer(asked request) answer {
 			actual.visitedIDs[f.table.ids[row]] = true
 		}
 	}))
+	// A consumer may test other rows with the same reader, as a vector search does for those with an equal embedding.
+	reader.releaseMatchSets()
+	reentrantIDs, otherRow := map[uint32]bool{}, 0
+	require.NoError(f.t, reader.VisitMatches(scope, func(rows []uint32) {
+		for _, row := range rows {
+			reentrantIDs[f.table.ids[row]] = true
+		}
+		otherRow = (otherRow + 97) % len(f.index.rows.Items)
+		reader.FilterRows([]uint32{uint32(otherRow)})
+	}))
+	maps.DeleteFunc(actual.visitedIDs, func(id uint32, _ bool) bool { return !reentrantIDs[id] })
 	return actual
 }
 
