@@ -55,7 +55,12 @@ power losses and full, frozen, failing, emptied and restored disks; joins, split
 | commit | histories | faults | acknowledged writes | checked reads | violations |
 |---|---|---|---|---|---|
 | 88f8ad9a | 12 | 156 | 1,029,000 | 123,000 | 0 |
-| d70a24f9 | 11 | 183 | 1,440,000 | 280,000 | 0, without boosted groups |
+| d70a24f9 | 11 | 183 | 1,440,000 | 280,000 | 0 |
+| b8a3e8cb | 10 | 159 | 1,144,000 | 251,000 | 0 |
+| dd518a21, after the last change of the product | 7 | 88 | 570,000 | 106,000 | 0 |
+
+The first two batches sent no boosted groups. The last had shorter runs on 4 cores. It omitted the spares, the stalled leader, the near copies and the disks that another program keeps full, and none of its kills fell inside a conversion.
+In all four, the checker detected each of over 2,000 planted errors in a count with one legal value.
 
 The scripts of the [earlier test](review-imports-counts-and-recovery.md) for counts, hybrid searches, updates, source versions, imports and the Python client were repeated at c14424dd or 88f8ad9a, and found nothing.
 
@@ -110,12 +115,13 @@ So do originals that meet a recovered copy, until their own voter returns. "The 
 | `TestPreviousReleaseRefusesWhatItWouldDrop` | `TestPreviousReleaseRefusesNewRequestFields` | Narrower: one request instead of eight, because the markers that the others tested are gone. |
 | `TestInitBeforeAnUpgradeRefusesNewFields` | None ran this release's `backup` and `restore` against the previous one. | **Restored** as `TestBackupAndRestoreWorkWithNodesOfThePreviousRelease` |
 
-The model also read every test file that lost more than line breaks from 0e06b183 to d33c8795. `docs/reference/guarantees.md` did not change. No fault test's limit, timeout or seed changed. These edits are less strict, or different:
+The model also read every test file that lost more than line breaks from 0e06b183 to dd518a21. `docs/reference/guarantees.md` did not change. No fault test's limit, timeout or seed changed. These edits are less strict, or different:
 
 | edit | verdict |
 |---|---|
 | 16 index tests skip the race detector. | Less strict. They are single-threaded, and still run without it. |
 | `TestWriteFixture` requires an unflushed last round only with `-save`. | Less strict. On a slow machine, its regular run may not replay the Raft log. The saved fixture still does. |
+| Two feature tests accept `OUTCOME_UNKNOWN` if the last attempt had the expected code (d11c7ac8). | Less strict, but as the API documents. They inject no fault, so they no longer notice a needless change of the leader. |
 | The scripts of K48 and H146 are gone. | Their successors use simulated disks and no slow link. What remains of K48 is a known issue without a test. |
 | The script of H84 sends counts instead of key reads. | It follows the fix, which has its own tests, but is no longer deterministic. |
 | The simulation's `rollbacks` profile has more faults and elections. | Stricter, although each seed has another schedule. |
