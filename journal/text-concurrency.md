@@ -35,3 +35,9 @@ terms outside the budget, which could have exceeded the cap at every start of a 
 The model tests run writer steps between the slices of each read and checkpoint, and leave batches half published and merges half done.
 We then removed ten of the mechanisms above, one at a time. The tests caught eight. The other two, the ranges of a half-published
 batch and the live bitmap of an older file, now have tests of their own.
+
+## A reader that its own consumer calls
+
+`TestSeededTextSchedules` once ended a node with a panic in the evaluator. A vector search took its rows from a `$text` filter, met a set of equal embeddings, and tested that set's other rows with the whole filter.
+That called the same text reader in the middle of its visit, and overwrote the plan of the remaining segments. It could also have omitted matches, which no history had shown.
+The visit now owns its plan and its bitmap. The model's reads include such a consumer, and `TestReadersCheckpointsAndBatchesRunConcurrently` failed with it before the fix.
