@@ -6,8 +6,10 @@ It extended the two drivers of the [previous test](review-blobs-shipping-and-cod
 
 **It found no lost write, and no stale, resurrected or damaged record.** Its own changes are one fix and three tests, which no other model has reviewed.
 
-**It missed one wrong answer, which `TestSeededTextSchedules` found.** From the search per filter boost until 62752dd7, a boosted vector search with `group_by` omitted groups if a boost named the group's field.
+**It missed two faults that others found.** `TestSeededTextSchedules` found the first. From the search per filter boost until 62752dd7, a boosted vector search with `group_by` omitted groups if a boost named the group's field.
 One driver sent groups and the other boosts, and neither sent both. The second now does. It reports 15 omissions in 40 s on d70a24f9, and none after the fix.
+Until a4e6b7eb, a vector search with a `$text` filter could panic or omit matches among records with equal embeddings. Only 3% of the driver's embeddings were shared.
+With 70%, two of three nodes of dd518a21 panicked. Two such runs after the fix, with 6,839 searches, were right.
 
 ## Findings
 
@@ -57,10 +59,12 @@ power losses and full, frozen, failing, emptied and restored disks; joins, split
 | 88f8ad9a | 12 | 156 | 1,029,000 | 123,000 | 0 |
 | d70a24f9 | 11 | 183 | 1,440,000 | 280,000 | 0 |
 | b8a3e8cb | 10 | 159 | 1,144,000 | 251,000 | 0 |
-| dd518a21, after the last change of the product | 7 | 88 | 570,000 | 106,000 | 0 |
+| dd518a21 | 7 | 88 | 570,000 | 106,000 | 0 |
+| 6433fd20, after the last change of the product | 5 | 107 | 405,000 | 51,000 | 0 |
 
-The first two batches sent no boosted groups. The last had shorter runs on 4 cores. It omitted the spares, the stalled leader, the near copies and the disks that another program keeps full, and none of its kills fell inside a conversion.
-In all four, the checker detected each of over 2,000 planted errors in a count with one legal value.
+The first two batches sent no boosted groups. The fourth had shorter runs on 4 cores. It omitted the spares, the stalled leader, the near copies and the disks that another program keeps full, and none of its kills fell inside a conversion.
+The fifth had only the upgrade, the faults of processes, networks and disks, and two runs with equal embeddings.
+In the first four, the checker detected each of over 2,000 planted errors in a count with one legal value.
 
 The scripts of the [earlier test](review-imports-counts-and-recovery.md) for counts, hybrid searches, updates, source versions, imports and the Python client were repeated at c14424dd or 88f8ad9a, and found nothing.
 
