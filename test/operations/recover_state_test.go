@@ -149,6 +149,7 @@ func TestRepeatOfAFinishedRecoverySucceeds(t *testing.T) {
 	requireFailure(t, "nothing to recover", buildRecoverArguments(survivor, lost)...)
 	c.replaceDisks(lost...)
 	c.requireHealthy(100)
+	c.waitForMetadataVoters()
 	lost[0].Kill()
 	requireFailure(t, "nothing to recover", buildRecoverArguments(survivor, lost[:1], "--accept-data-loss")...)
 }

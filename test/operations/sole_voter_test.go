@@ -184,6 +184,18 @@ func waitForState(t *testing.T, process *localcluster.Node, isExpected func(meta
 	})
 }
 
+// waitForMetadataVoters waits until every node votes in the metadata group, which requireHealthy does not cover.
+func (c *testCluster) waitForMetadataVoters() {
+	waitUntil(c.t, func(t *assert.CollectT) {
+		for _, process := range c.nodes {
+			state, err := node.ReadClusterState(process.DataDirectory)
+			require.NoError(t, err)
+			require.Len(t, state.Metadata.Members, len(c.nodes))
+			require.ElementsMatch(t, state.Metadata.Target, state.Metadata.Members)
+		}
+	})
+}
+
 // putRandomPayloads creates recordCount records of 60 kB.
 func (c *testCluster) putRandomPayloads(recordCount int) {
 	random, content := rand.NewChaCha8([32]byte{}), make([]byte, 45_000)
