@@ -35,7 +35,7 @@ func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 	inputPath, backupPath := filepath.Join(directory, "titles.csv"), filepath.Join(directory, "backup")
 	require.NoError(t, os.WriteFile(inputPath, []byte("id,title\na,new\n"), 0o600))
 	require.Contains(t, runCommand("import --payload-columns title "+inputPath), "Imported rows: 1. Rejected rows: 0.")
-	runCommand(`purge --filter {"price":{"exists":false}}`)
+	runCommand(`purge --wait --filter {"price":{"exists":false}}`)
 	runCommand("index drop seller")
 	runCommand("backup " + backupPath)
 
