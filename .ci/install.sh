@@ -45,7 +45,8 @@ start_installer install_conda_packages
 declare -A release_commits=(
   [LAGBOUND_BINARY_0_3_0]=f2340481f9eff037a781d4d2487bdb387e5dbdcf
   [LAGBOUND_BINARY_0_4_0]=0eefa7a6545b06b481ad237965569be5553bb800
-  [LAGBOUND_PREVIOUS_BINARY]=c303037af105a1c9d54b75fb9af1186a6b4a0105 # 0.5.0
+  [LAGBOUND_BINARY_0_5_0]=c303037af105a1c9d54b75fb9af1186a6b4a0105
+  [LAGBOUND_PREVIOUS_BINARY]=d40c564e2cafc26c261746fea12b80cdd9d7ef9a # 0.6.0
 )
 if git cat-file -e "${release_commits[LAGBOUND_BINARY_0_3_0]}^{commit}" 2>/dev/null; then
   for variable in "${!release_commits[@]}"; do

@@ -42,10 +42,6 @@ func (c *Coordinator) scanAnyReplica(
 	failures := router.CallAnyReplica(ctx, shard, changeScanTimeout,
 		func(ctx context.Context, node transport.NodeID) (_ *peerpb.Refusal, err error) {
 			page, err = peerpb.NewChangeLogClient(router.GetConnection(node)).ScanChanges(ctx, message)
-			if err == nil && page.Refusal == nil && message.AfterEpoch != 0 && page.LastEpoch == 0 {
-				// A node of release 0.5.0 ignores AfterEpoch. It can run again only after a rollback of the upgrade.
-				page = &peerpb.ScanChangesResponse{Refusal: &peerpb.Refusal{Error: errCursorExpired.ToProto()}}
-			}
 			if refusal := page.GetRefusal(); refusal != nil &&
 				isExpired(routing.GetRefusalError(refusal)) && slices.Contains(shard.Voters, node) {
 				expiredVoterCount++

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/placement"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
@@ -46,9 +45,6 @@ func (c *Coordinator) ReadChanges(
 	}
 	parsed, err := request.ParseChanges(table.State.ClusterID, message, placement.MaxShardCount)
 	if err != nil {
-		return nil, err
-	}
-	if err := table.State.CheckActive(version.FeedSelection); err != nil && parsed.Cursor.IsSelective() {
 		return nil, err
 	}
 	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}

@@ -10,8 +10,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
 const schemaRefreshTimeout = time.Second
@@ -40,10 +38,9 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 
 // encodeWithCurrentSchema is encodeOperations, repeated if schema was stale.
 func (c *Coordinator) encodeWithCurrentSchema(
-	ctx context.Context, state *metadata.State, messages []*lagboundv1.Operation, size int,
+	ctx context.Context, schema *record.Schema, messages []*lagboundv1.Operation, size int,
 ) []operation {
-	schema, protectsEmbeddings := state.Schema, state.IsActive(version.RecordFormat)
-	operations := encodeOperations(schema, messages, size, protectsEmbeddings)
+	operations := encodeOperations(schema, messages, size)
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
 		return operations
@@ -56,7 +53,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 			}
 		}
 	} else if current.Version != schema.Version {
-		operations = encodeOperations(current, messages, size, protectsEmbeddings)
+		operations = encodeOperations(current, messages, size)
 	}
 	return operations
 }
@@ -84,7 +81,7 @@ func (c *Coordinator) repeatWithCurrentSchema(
 		}
 		return operations
 	}
-	repeated := encodeOperations(schema, messages, size, true)
+	repeated := encodeOperations(schema, messages, size)
 	var pending []*operation
 	for i := range repeated {
 		if !isRefused[&operations[i]] || operations[i].mayBeApplied {

@@ -248,6 +248,12 @@ func newPut(id string, price int64, embedding ...float32) *lagboundv1.Operation 
 	}
 }
 
+func newClearingPut(id string, price int64) *lagboundv1.Operation {
+	put := newPut(id, price)
+	put.ClearEmbedding = true
+	return put
+}
+
 func newDelete(id string) *lagboundv1.Operation {
 	return &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: id}
 }

@@ -209,7 +209,7 @@ func (c *collector) isGroupFinal(end rank) bool {
 }
 
 // encodeNextSearchCursor returns "" unless page is full.
-func encodeNextSearchCursor(search *request.Search, page []hit, storesExample bool) string {
+func encodeNextSearchCursor(search *request.Search, page []hit) string {
 	if len(page) < search.K {
 		return ""
 	}
@@ -219,5 +219,5 @@ func encodeNextSearchCursor(search *request.Search, page []hit, storesExample bo
 				return
 			}
 		}
-	}, storesExample)
+	})
 }

@@ -59,12 +59,9 @@ var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncode
 
 // encodeOperations validates messages. An invalid one gets its error, and the
 // others are encoded into one buffer of about size bytes.
-func encodeOperations(
-	schema *record.Schema, messages []*lagboundv1.Operation, size int, protectsEmbeddings bool,
-) []operation {
+func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
 	encoder := encoderPool.Get().(*request.OperationEncoder)
 	defer encoderPool.Put(encoder)
-	encoder.ProtectsEmbeddings = protectsEmbeddings
 	operations := make([]operation, len(messages))
 	latest := make(map[record.Key]*operation, len(messages))
 	buffer := make([]byte, 0, size)

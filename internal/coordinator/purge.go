@@ -27,9 +27,6 @@ func (c *Coordinator) CreatePurge(
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFilterIsActive(table.State, filter); err != nil {
-		return nil, err
-	}
 	job := purge.JobRequest{Filter: filter, MaxCount: message.MaxCount}
 	response := &lagboundv1.CreatePurgeResponse{}
 	if message.DryRun {

@@ -7,7 +7,6 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -79,11 +78,6 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	query, err := request.ParseQuery(session.schema, session.clusterID, message)
 	if err != nil {
 		return nil, err
-	}
-	if len(query.Order.TieBreakers) > 0 {
-		if err := c.router.GetTable().State.CheckActive(version.OrderLists); err != nil {
-			return nil, err
-		}
 	}
 	// Otherwise a record edited just before paging began could move behind the
 	// cursor when the index catches up.

@@ -13,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/requesttrace"
 	"github.com/lagbound/lagbound/internal/base/turnclock"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -76,7 +75,6 @@ func runForwardingTest(t *testing.T, test func(*testing.T, *fixture, Service)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 15)
-		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
 		f.loadListings(100)
 		f.startCoordinator(forwardingTarget)
 		setScanRate(f.Coordinator, 10_000)
@@ -140,12 +138,9 @@ func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
 	})
 }
 
-func TestOnlyABusyFinalizedClusterForwards(t *testing.T) {
+func TestOnlyABusyClusterForwards(t *testing.T) {
 	runForwardingTest(t, func(_ *testing.T, f *fixture, _ Service) {
 		f.requireSearch(1)
-		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Previous })
-		f.requireSearch(0)
-		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
 		setScanRate(f.Coordinator, 1000)
 		f.requireSearch(0)
 	})
@@ -260,7 +255,6 @@ func TestNodesAgreeOnTheTurnsOfAGoClient(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 15)
-		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
 		follower, state := f.startCoordinator(forwardingTarget), f.metadata.state.Load()
 		setScanRate(follower, 10_000)
 		forwardedCount := 0

@@ -82,7 +82,7 @@ func TestQueryEvaluatesCurrentVersions(t *testing.T) {
 		_, message.Cursor = f.queryPage(message)
 		f.change((*fakeData).freezeIndex)
 		// m5 moves before the cursor, m6 beyond the frontier, and m7 out of the filter.
-		f.mustWrite(newPut("m5", -1), newPut("m6", 80), newPut("m7", 900), newDelete("m8"))
+		f.mustWrite(newClearingPut("m5", -1), newClearingPut("m6", 80), newClearingPut("m7", 900), newDelete("m8"))
 		ids, _ := f.queryPage(message)
 		require.Equal(t, listIDs(9, 14), ids)
 	})

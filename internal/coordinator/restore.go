@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -91,11 +89,6 @@ func (c *Coordinator) RestoreRecords(
 	state, err := c.findRestore(ctx, message.BackupId)
 	if err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(message.Records, func(restored *lagboundv1.Record) bool { return restored.GetSourceVersion() != 0 }) {
-		if err := state.CheckActive(version.SourceVersions); err != nil {
-			return nil, err
-		}
 	}
 	floor := state.Restore.VersionFloor
 	records, err := request.ParseRestoredRecords(state.Schema, message.Records,

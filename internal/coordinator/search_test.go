@@ -101,7 +101,7 @@ func TestSearchEvaluatesCurrentVersions(t *testing.T) {
 		f := newFixture(t, 3)
 		f.loadListings(100)
 		f.change((*fakeData).freezeIndex)
-		f.mustWrite(newPut("m0", 900, 0, 0, 0, 0), newPut("m1", 1), newPut("m2", 3, 24.5, 0, 0, 0))
+		f.mustWrite(newPut("m0", 900, 0, 0, 0, 0), newClearingPut("m1", 1), newPut("m2", 3, 24.5, 0, 0, 0))
 		for _, id := range listIDs(3, 20) {
 			f.mustWrite(newPut(id, 1, 5000, 0, 0, 0))
 		}

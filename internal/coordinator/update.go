@@ -4,7 +4,6 @@ import (
 	"context"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -15,9 +14,6 @@ func (c *Coordinator) CreateUpdate(
 ) (*lagboundv1.CreateUpdateResponse, error) {
 	table, err := c.getTable()
 	if err != nil {
-		return nil, err
-	}
-	if err := table.State.CheckActive(version.Updates); err != nil {
 		return nil, err
 	}
 	job := purge.JobRequest{MaxCount: message.MaxCount}

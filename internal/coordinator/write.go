@@ -9,8 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -73,11 +71,7 @@ func (c *Coordinator) applyOperations(
 	if err := memory.reserveHeadroom(min(charge, int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
-	operations := c.encodeWithCurrentSchema(ctx, table.State, messages, size)
-	if !table.State.IsActive(version.RecordFormat) {
-		failInactiveFeatures(table.State, messages, operations)
-		c.failOmittedEmbeddings(ctx, messages, operations)
-	}
+	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {
 		if operations[i].err == nil {
@@ -97,21 +91,6 @@ func (c *Coordinator) applyOperations(
 		c.recordAdmission(operations)
 	}
 	return operations, nil
-}
-
-// failInactiveFeatures ends the operations that a node of the previous release could not apply.
-func failInactiveFeatures(state *metadata.State, messages []*lagboundv1.Operation, operations []operation) {
-	for i, message := range messages {
-		var err error
-		if message.GetSourceVersion() != 0 {
-			err = state.CheckActive(version.SourceVersions)
-		} else if len(message.GetIncrement()) > 0 {
-			err = state.CheckActive(version.Increments)
-		}
-		if err != nil {
-			operations[i].fail(apierror.From(err, apierror.InvalidArgument))
-		}
-	}
 }
 
 // setResult describes an operation that has succeeded.

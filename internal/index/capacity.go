@@ -95,7 +95,7 @@ func (x *Index) EstimateEmbedding(embedding record.EmbeddingSpec) (estimate Embe
 	// The empty component is charged to a budget of its own, so that the estimate succeeds in a full index.
 	opened, err := newEmbeddingDefinition(embedding).Kind.Open(component.Environment{
 		Rows: x.rows, Budget: memory.NewBudget("estimated embedding", x.config.Budget.Limit()), MaxRows: x.maxRows,
-		VersionGate: x.config.VersionGate,
+		VersionGate: x.config.VersionGate, PostponesConversion: x.config.PostponesConversion,
 	})
 	if err != nil {
 		return estimate, err

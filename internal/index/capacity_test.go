@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/test/testtier"
@@ -27,7 +26,7 @@ func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
 		config := newConfig(t, test.dimensions, plan.Records)
 		config.Schema.Metric, config.ReservedBytesPerRecord = vector.Cosine, keydir.BytesPerEntry
 		// int8 codes have the lowest capacity.
-		config.VersionGate = &version.Gate{}
+		config.PostponesConversion = newPostponement()
 		x := newIndex(t, config)
 		require.Less(t, x.GetStats().RecordCapacity, test.expectedCapacity, "%+v", test)
 		require.GreaterOrEqual(t, x.GetRestoreStats().RecordCapacity, test.expectedCapacity, "%+v", test)

@@ -107,7 +107,7 @@ func (c *Checkpoint) WriteLogs(directory itemlog.Directory, takeTurn func(func()
 	defer x.saved.isWriting.Store(false)
 	writer := component.CheckpointWriter{RunBesideWriter: c.RunBesideWriter, Writer: itemlog.Writer{
 		Directory: directory, Sequence: c.sequence, TakeTurn: takeTurn, Guard: x.saved.readUnlessAborted,
-		Slice: x.getCheckpointSlice(), WorkerCount: c.workerCount, VersionGate: x.config.VersionGate,
+		Slice: x.getCheckpointSlice(), WorkerCount: c.workerCount,
 	}}
 	if err := writer.Write(&x.saved.rows, c.rows); err != nil {
 		return nil, err

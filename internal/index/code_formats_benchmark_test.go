@@ -2,6 +2,7 @@ package index
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/process"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
 )
 
@@ -43,9 +43,9 @@ func BenchmarkCodeFormats(b *testing.B) {
 	const batchSize, searchCount, searchesPerTurn = 2000, 4000, 100
 	f, rowCount := newEmptyWorkloadFixture(b), *workloadRowCount
 	var pair formatPair
-	for i, gate := range [2]*version.Gate{{}, nil} {
+	for i, isPostponed := range [2]*atomic.Bool{newPostponement(), nil} {
 		config := f.config
-		config.Budget, config.VersionGate = newHalfFullBudget(b, config.Budget.Limit()/2), gate
+		config.Budget, config.PostponesConversion = newHalfFullBudget(b, config.Budget.Limit()/2), isPostponed
 		pair.indexes[i] = newIndex(b, config)
 	}
 	changes := make([]Change, batchSize)

@@ -13,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
@@ -52,11 +51,18 @@ func getShortCodeShare(t *testing.T, x *Index) (share float64) {
 	return share
 }
 
+// newPostponement returns a value of Config.PostponesConversion that is true.
+func newPostponement() *atomic.Bool {
+	isPostponed := new(atomic.Bool)
+	isPostponed.Store(true)
+	return isPostponed
+}
+
 func TestFullIndexConvertsBesideSearchesOnceTheGateOpens(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
 	config := newConfig(t, conversionDimensions, 12<<20)
-	config.VersionGate = &version.Gate{}
+	config.PostponesConversion = newPostponement()
 	x, directory := newIndex(t, config), itemlogtest.NewDirectory()
 	int8Capacity := x.GetStats().RecordCapacity
 	insertClustered(t, x, 0, int8Capacity, 0)
@@ -78,7 +84,7 @@ func TestFullIndexConvertsBesideSearchesOnceTheGateOpens(t *testing.T) {
 			}
 		}
 	})
-	config.VersionGate.Raise(version.Current)
+	config.PostponesConversion.Store(false)
 	for step := 0; getShortCodeShare(t, x) < 1; step++ {
 		hasWorked, err := x.RunTask(component.FillCache)
 		require.NoError(t, err)

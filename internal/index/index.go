@@ -50,6 +50,8 @@ type Config struct {
 	ScanBudget *memory.Budget
 	// VersionGate tells which formats a checkpoint may have. If it is nil, all are allowed.
 	VersionGate *version.Gate
+	// PostponesConversion keeps int8 codes while it is true, so that tests can compare the code formats. A node passes nil.
+	PostponesConversion *atomic.Bool
 	// Workers is the maximum parallelism of Apply, Reclaim and Load.
 	Workers int
 	// ReservedBytesPerRecord is the part of Budget that each record leaves unused,

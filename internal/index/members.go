@@ -175,6 +175,7 @@ func (x *Index) addMember(definition component.Definition) error {
 	opened, err := definition.Kind.Open(component.Environment{
 		Rows: x.rows, Budget: x.config.Budget, MaxRows: x.maxRows, Meters: &x.meters,
 		GetMemoryModel: x.getMemoryModel, DirectoryName: getDirectoryName(definition.ID), VersionGate: x.config.VersionGate,
+		PostponesConversion: x.config.PostponesConversion,
 	})
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lagbound/lagbound/internal/base/rundir"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 )
@@ -57,7 +56,7 @@ func (n *node) openRunDirectory(peerAddress string) (err error) {
 		return fmt.Errorf("--run-dir %s: %w", n.config.RunDirectory, err)
 	}
 	n.registerCloser("run directory", n.runDirectory.Close)
-	return n.directory.updateRollbackMarkers(n.versionGate.IsActive(version.ConfirmedStart))
+	return n.directory.removeObsoleteFiles()
 }
 
 // removeRunDirectory follows the last use of a node ID.
@@ -75,8 +74,7 @@ func (n *node) removeRunDirectory() {
 func (n *node) beginConfirmation() error {
 	verdict := n.runDirectory.GetVerdict()
 	if verdict == rundir.Matching || n.directory.isNew {
-		n.isLogConfirmed.Store(true)
-		return n.startLocalStamp()
+		return n.runDirectory.StartTracking()
 	}
 	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current",
 		"local_stamp", verdict.String())
@@ -87,20 +85,10 @@ func (n *node) beginConfirmation() error {
 		TrustsDisk:        n.config.TrustsDisk && verdict == rundir.Absent,
 		OnConfirmed: func() error {
 			n.config.Logger.Info("the data directory is confirmed to be current")
-			n.isLogConfirmed.Store(true)
-			return n.startLocalStamp()
+			return n.runDirectory.StartTracking()
 		},
 	})
 	return nil
-}
-
-// startLocalStamp does nothing until the log is confirmed and the upgrade is finalized. Release 0.5.0
-// does not update the stamp, so a copy from before a rollback to it would match after the next upgrade.
-func (n *node) startLocalStamp() error {
-	if !n.isLogConfirmed.Load() || !n.versionGate.IsActive(version.ConfirmedStart) {
-		return nil
-	}
-	return n.runDirectory.StartTracking()
 }
 
 // handleSuccessor restarts the node without its local stamp at the first contact with each incarnation
@@ -115,11 +103,6 @@ func (n *node) handleSuccessor(incarnationID uint64) {
 		err = n.runDirectory.RecordFact(fact)
 	}
 	n.fail(errors.Join(fmt.Errorf("a recovery has given this node up, and continues as incarnation %016x", incarnationID), err))
-}
-
-// requiresBranch reports whether the log may be a copy whose leaders have no epochs to tell its history from others.
-func (n *node) requiresBranch() bool {
-	return !n.directory.isNew && !n.versionGate.IsActive(version.Epochs)
 }
 
 // checkStartIsConfirmed returns an error that names what the node waits for, and the command that ends the wait.

@@ -19,14 +19,14 @@ import (
 )
 
 var (
-	identityFormat    = safefile.Format{Name: "identity", Version: 3, OldestVersion: 1}
+	identityFormat    = safefile.Format{Name: "identity", Version: 4, OldestVersion: 1}
 	retirementFormat  = safefile.Format{Name: "retirement", Version: 1}
 	soleReplicaFormat = safefile.Format{Name: "sole-replica", Version: 1}
 )
 
 // rollbackIdentityVersion is the version of identityFormat that the previous release accepts.
 // All versions have the same content. They only tell which releases may open the directory.
-const rollbackIdentityVersion = 2
+const rollbackIdentityVersion = 3
 
 // identity ties a node ID to one history of one disk.
 type identity struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -54,9 +53,9 @@ func (n *node) checkReady() error {
 		if successor := n.cluster.GetDiscoverer().DescribeSuccessor(); successor != "" {
 			return fmt.Errorf("%s; if that recovery was a mistake: %w", successor, err)
 		}
-		if names := state.ListNodesBelow(version.Previous); len(names) > 0 {
-			return fmt.Errorf("the node talks to no earlier release, because its metadata lacks the upgrade of %s to %s; "+
-				"start that release here, or this one on all nodes: %w", strings.Join(names, ", "), version.Previous.GetRelease(), err)
+		if state.IsBeforePreviousRelease() {
+			return fmt.Errorf("the node talks to no earlier release, because its metadata lacks a finalized upgrade to %s; "+
+				"start that release here, or this one on all nodes: %w", version.Previous.GetRelease(), err)
 		}
 		return err
 	}

@@ -23,7 +23,7 @@ func (n *node) newShippingServer() *shipping.Server {
 // newShippingSource leaves Replicas to the caller, because those need the builder.
 func (n *node) newShippingSource() *shipping.Source {
 	return &shipping.Source{
-		Transport: n.transport, Disk: n.disk, VersionGate: &n.versionGate, Logger: n.config.Logger,
+		Transport: n.transport, Disk: n.disk, Logger: n.config.Logger,
 		GetPlacement: func() ([]record.Range, []transport.NodeID) {
 			return n.appliedState.Load().FindNodesWithSameShards(n.transport.NodeID())
 		},

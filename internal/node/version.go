@@ -24,7 +24,7 @@ func (n *node) adoptClusterVersion(state *metadata.State) error {
 		}
 	}
 	n.versionGate.Raise(state.GetClusterVersion())
-	return n.startLocalStamp()
+	return nil
 }
 
 // requireCurrentRelease durably makes earlier releases refuse the directory.

@@ -12,7 +12,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -128,11 +127,7 @@ func newRaftMachine(replica *Replica) *raftMachine {
 }
 
 func (r *Replica) locateEntry(entry statemachine.Entry) (store.SourceLocation, bool) {
-	config := &r.set.config
-	if !config.VersionGate.IsActive(version.SharedBlobs) {
-		return store.SourceLocation{}, false
-	}
-	location, exists := config.Host.LocateEntry(membership.GroupID(r.id), host.Entry(entry))
+	location, exists := r.set.config.Host.LocateEntry(membership.GroupID(r.id), host.Entry(entry))
 	return store.SourceLocation(location), exists
 }
 

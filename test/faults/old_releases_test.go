@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/node"
 
 	"github.com/lagbound/lagbound/test/checker"
@@ -19,9 +18,13 @@ import (
 
 // runWithOldReleases runs test on a cluster of each release that cannot run beside the current one.
 func runWithOldReleases(t *testing.T, test func(c *testCluster, currentBinary string)) {
+	runWithReleases(t, []string{"LAGBOUND_BINARY_0_3_0", "LAGBOUND_BINARY_0_4_0", "LAGBOUND_BINARY_0_5_0"}, test)
+}
+
+func runWithReleases(t *testing.T, variables []string, test func(c *testCluster, currentBinary string)) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
-	for _, variable := range []string{"LAGBOUND_BINARY_0_3_0", "LAGBOUND_BINARY_0_4_0"} {
+	for _, variable := range variables {
 		t.Run(variable, func(t *testing.T) {
 			if os.Getenv(variable) == "" {
 				t.Skip("runs with " + variable)
@@ -77,13 +80,12 @@ func TestStoppedClusterOfAnOldReleaseOpensWhole(t *testing.T) {
 	})
 }
 
-// waitUntilPreviousReleaseIsRecorded is needed because a node of that release is ready before it has recorded itself.
-func (c *testCluster) waitUntilPreviousReleaseIsRecorded() {
+func (c *testCluster) waitUntilPreviousReleaseIsFinalized() {
 	for _, member := range c.getNodes() {
-		c.WaitUntil("the metadata has every node's release", func(context.Context) error {
+		c.WaitUntil("the upgrade to the previous release is finalized", func(context.Context) error {
 			state, err := node.ReadClusterState(member.DataDirectory)
-			if err == nil && len(state.ListNodesBelow(version.Previous)) > 0 {
-				return fmt.Errorf("%s lacks the release of %v", member, state.ListNodesBelow(version.Previous))
+			if err == nil && state.IsBeforePreviousRelease() {
+				return fmt.Errorf("%s has cluster version %d", member, state.ClusterVersion)
 			}
 			return err
 		})
@@ -91,7 +93,7 @@ func (c *testCluster) waitUntilPreviousReleaseIsRecorded() {
 }
 
 func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
-	runWithOldReleases(t, func(c *testCluster, currentBinary string) {
+	runWithReleases(t, []string{"LAGBOUND_BINARY_0_5_0"}, func(c *testCluster, currentBinary string) {
 		c.nodes[0].kill()
 		c.nodes[0].Binary = currentBinary
 		c.nodes[0].requireRefusedAtStart("talks only to nodes of its own release")
@@ -100,7 +102,7 @@ func TestOldReleaseRollsThroughThePreviousOneAfterASkip(t *testing.T) {
 				node.restartKeepingData(binary)
 				c.writeNumberedRecords(node.Name, c.getNodes())
 			}
-			c.waitUntilPreviousReleaseIsRecorded()
+			c.waitUntilPreviousReleaseIsFinalized()
 		}
 	})
 }

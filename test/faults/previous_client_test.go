@@ -12,7 +12,7 @@ import (
 	"github.com/lagbound/lagbound/test/clustertest"
 )
 
-// The commands of the previous release use its Go client, which sends marker keys and legacy_filter with these requests.
+// The commands of the previous release use its Go client.
 func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()

@@ -58,7 +58,6 @@ func (c *testCluster) killAll() {
 	forEach(c.getNodes(), (*testNode).sampleMemory)
 	c.processes.Kill()
 	forEach(c.getNodes(late...), (*testNode).start)
-	c.resumeDuringUpgrade(late...)
 	c.RequireProgress(c.getNodes(late...))
 	forEach(late, (*testNode).start)
 }

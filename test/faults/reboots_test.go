@@ -28,8 +28,8 @@ func (c *testCluster) resumeNode(node *testNode, absent []*testNode) {
 	})
 }
 
-// resumeDuringUpgrade resumes the nodes of the current release that have no local stamp, because the
-// upgrade is not finalized.
+// resumeDuringUpgrade resumes the nodes of the current release that have no local stamp, because they
+// have started on the data of a release before 0.6.0.
 func (c *testCluster) resumeDuringUpgrade(absent ...*testNode) {
 	for _, node := range c.getNodes(absent...) {
 		var status *lagboundv1.StatusResponse

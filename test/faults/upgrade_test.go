@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
-	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/version"
@@ -136,7 +134,7 @@ func TestOnlyReplicasReturnToThePreviousRelease(t *testing.T) {
 			}
 			c.RequireProgress(c.getNodes())
 			if binary == currentBinary {
-				require.Contains(t, c.requireCommand(binary, "status"), "0.5.0; the upgrade to 0.6.0 is postponed by n1, n2")
+				require.Contains(t, c.requireCommand(binary, "status"), "0.6.0; the upgrade to 0.7.0 is postponed by n1, n2")
 			}
 		}
 	}
@@ -266,11 +264,13 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 
 	node.Binary = *previousBinary
 	c.Recorder.RecordOutdatedRun(node.Name, func() {
-		for _, directory := range []string{outdatedCopy, t.TempDir()} {
+		for _, start := range []struct{ directory, refusal string }{
+			{outdatedCopy, "its cluster allows no earlier one"}, {t.TempDir(), "runs release 0.6.0, expected at least 0.7.0"},
+		} {
 			node.kill()
 			node.removeData()
-			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
-			node.requireRefusedAtStart("its cluster allows no earlier one")
+			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(start.directory)))
+			node.requireRefusedAtStart(start.refusal)
 		}
 		node.kill()
 	})
@@ -288,7 +288,6 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	for _, node := range c.getNodes(absent) {
 		node.restartWith(currentBinary)
 	}
-	c.resumeDuringUpgrade(absent)
 	c.StartWorkload()
 	c.RequireProgress(c.getNodes(absent))
 	time.Sleep(2 * time.Second) // The upgraded members log entries, and consider a finalization.
@@ -297,18 +296,6 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	absent.restartWith(currentBinary)
 	c.waitUntilFinalized()
 	c.Converge()
-}
-
-// The clients rely on this, and send no marker with a new field. The history shows that nothing is purged.
-func TestPreviousReleaseRefusesNewRequestFields(t *testing.T) {
-	prepareUpgrade(t)
-	t.Parallel()
-	c := startCluster(t, clusterConfig{binary: *previousBinary})
-	c.Write(c.getNodes(), newPut("a", checker.Content{Seller: "s1"}))
-	_, err := c.newGoClient().CreatePurge(t.Context(),
-		&lagboundv1.CreatePurgeRequest{Filter: client.Filter{"seller": client.Equal("s1")}, MaxCount: new(uint64(0))})
-	require.ErrorContains(t, err, "which this node's release does not support")
-	c.ReadAllKeys()
 }
 
 func TestLastOutdatedNodeIsDecommissioned(t *testing.T) {
@@ -365,7 +352,7 @@ func TestUpgradeIsFinalizedAfterACrashBetweenItsSteps(t *testing.T) {
 	c.Converge()
 }
 
-func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
+func TestReleasedFeaturesWorkBeforeAndAfterTheFinalization(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	c := startCluster(t, clusterConfig{binary: *previousBinary})
@@ -380,13 +367,8 @@ func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 	c.nodes[1].restartKeepingData(currentBinary)
 	c.nodes[2].restartKeepingData(currentBinary)
 
-	connection := c.newGoClient()
-	request := &lagboundv1.SetExpiryRequest{Field: "price", IntervalSeconds: 60, Suspended: true}
-	_, err := connection.SetExpiry(t.Context(), request)
-	require.Equal(t, lagboundv1.ErrorReason_ERROR_REASON_UPGRADE_NOT_FINALIZED, client.GetReason(err), "%v", err)
-	require.Contains(t, sendHTTP("PUT", "/v1/expiry", `{"field": "price", "interval_seconds": 60, "suspended": true}`),
-		`"reason":"UPGRADE_NOT_FINALIZED"`)
 	requests := [][3]string{
+		{"PUT", "/v1/expiry", `{"field": "price", "interval_seconds": 60, "suspended": true}`},
 		{"PUT", "/v1/records/event", `{"source_version": 1}`},
 		{"DELETE", "/v1/records/event?source_version=2", ""},
 		{"PATCH", "/v1/records/counter", `{"increment": {"price": 1}, "upsert": true}`},
@@ -403,19 +385,17 @@ func TestNewFeatureIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
 		{"POST", "/v1/query", `{"order_by": [{"field": "price"}, {"field": "seller"}]}`},
 		{"PUT", "/v1/indexes/location", `{"type": "geo_point"}`},
 	}
-	for _, request := range requests {
-		require.Contains(t, sendHTTP(request[0], request[1], request[2]), `"reason":"UPGRADE_NOT_FINALIZED"`)
+	requireServed := func() {
+		for _, request := range requests {
+			require.NoError(t, c.PollUntil(func() error {
+				if response := sendHTTP(request[0], request[1], request[2]); strings.Contains(response, `"error"`) {
+					return errors.New(response)
+				}
+				return nil
+			}))
+		}
 	}
-
-	require.JSONEq(t, `{"cluster_version": "0.6.0"}`, sendHTTP("POST", "/v1/finalize-upgrade", ""))
-	for _, request := range requests {
-		require.NoError(t, c.PollUntil(func() error {
-			if response := sendHTTP(request[0], request[1], request[2]); strings.Contains(response, `"error"`) {
-				return errors.New(response)
-			}
-			return nil
-		}))
-	}
-	_, err = connection.SetExpiry(t.Context(), request)
-	require.NoError(t, err)
+	requireServed()
+	require.JSONEq(t, `{"cluster_version": "0.7.0"}`, sendHTTP("POST", "/v1/finalize-upgrade", ""))
+	requireServed()
 }

@@ -30,7 +30,7 @@ var (
 	violationLine     = regexp.MustCompile(`(?m)^BUG: .+`)
 	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
 	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
-	binaryVariable    = regexp.MustCompile(`LAGBOUND_PREVIOUS_BINARY\w*`)
+	binaryVariable    = regexp.MustCompile(`LAGBOUND_(PREVIOUS_)?BINARY\w*`)
 	knownIssueLink    = regexp.MustCompile(`\]\(\.\./test/knownbugs/(scripts/[^)]+)\)`)
 )
 

@@ -18,9 +18,11 @@ import (
 	"github.com/lagbound/lagbound/internal/node"
 )
 
-// startStoppedPreviousRelease returns a cluster of the previous release with 10 records, and no running node.
-func startStoppedPreviousRelease(t *testing.T) *testCluster {
-	c := startCluster(t, localcluster.Config{NodeCount: 3, Binary: getPreviousBinary(t)})
+const release050Variable = "LAGBOUND_BINARY_0_5_0"
+
+// startStoppedRelease returns a cluster of binary with 10 records, and no running node.
+func startStoppedRelease(t *testing.T, binary string) *testCluster {
+	c := startCluster(t, localcluster.Config{NodeCount: 3, Binary: binary})
 	c.putRecords("a", 10)
 	c.requireHealthy(10)
 	c.Kill()
@@ -40,9 +42,9 @@ func requireExitWithData(t *testing.T, nodes ...*localcluster.Node) {
 }
 
 // W42
-func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testing.T) {
+func TestLostNodesOfRelease050ChangeNothingAndStopOnceUpgraded(t *testing.T) {
 	t.Parallel()
-	c := startStoppedPreviousRelease(t)
+	c := startStoppedRelease(t, getReleaseBinary(t, release050Variable))
 	survivor, lost := newMovedNode(t, c.nodes[0]), c.nodes[1:]
 	survivor.Arguments = append(survivor.Arguments, "--postpone-finalization") // Then only recover finalizes.
 	restartWithJoin(t, survivor, lost...)
@@ -76,7 +78,7 @@ func TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded(t *testin
 }
 
 // W42. The second half is L75: the recovery ran on a copy by mistake, and the originals must lose nothing.
-func TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites(t *testing.T) {
+func TestLostNodesOfRelease050ExitOnAnyContactAndKeepTheirWrites(t *testing.T) {
 	t.Parallel()
 	for name, contact := range map[string]struct{ keepsAddress, isInTheirJoin, namesThemInJoin bool }{
 		"they call the survivor's recorded address": {keepsAddress: true},
@@ -85,7 +87,7 @@ func TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startStoppedPreviousRelease(t)
+			c := startStoppedRelease(t, getReleaseBinary(t, release050Variable))
 			original, lost := c.nodes[0], c.nodes[1:]
 			survivor := newMovedNode(t, original)
 			restoreOriginal := func() {}
@@ -122,9 +124,9 @@ func TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites(t *test
 }
 
 // W42. The survivor knows none of their addresses, and their first calls are anonymous.
-func TestMovedLostNodesOfThePreviousReleaseExitIfOnlyTheirJoinNamesTheSurvivor(t *testing.T) {
+func TestMovedLostNodesOfRelease050ExitIfOnlyTheirJoinNamesTheSurvivor(t *testing.T) {
 	t.Parallel()
-	c := startStoppedPreviousRelease(t)
+	c := startStoppedRelease(t, getReleaseBinary(t, release050Variable))
 	survivor := newMovedNode(t, c.nodes[0])
 	restartWithJoin(t, survivor, survivor)
 	c.recoverWithout(survivor, c.nodes[1:]...)
@@ -132,7 +134,7 @@ func TestMovedLostNodesOfThePreviousReleaseExitIfOnlyTheirJoinNamesTheSurvivor(t
 
 	lost := []*localcluster.Node{newNamesake(t, c.nodes[1]), newNamesake(t, c.nodes[2])}
 	for index, member := range lost {
-		member.Binary, member.DataDirectory = getPreviousBinary(t), c.nodes[index+1].DataDirectory
+		member.Binary, member.DataDirectory = getReleaseBinary(t, release050Variable), c.nodes[index+1].DataDirectory
 		member.Join = listPeerAddresses(lost[0], lost[1], survivor)
 	}
 	startNodes(t, lost...)
@@ -170,10 +172,23 @@ func TestImportOfThePreviousReleaseContinuesAfterARecovery(t *testing.T) {
 	require.Len(t, c.readVersions("after", 100), 100)
 }
 
-func getPreviousBinary(t *testing.T) string {
-	binary := os.Getenv("LAGBOUND_PREVIOUS_BINARY")
+// A finalized survivor refuses the previous release as a member, and must still tell its nodes of the recovery.
+func TestLostNodesOfThePreviousReleaseStopAtAContact(t *testing.T) {
+	t.Parallel()
+	c := startStoppedRelease(t, getPreviousBinary(t))
+	survivor, lost := newMovedNode(t, c.nodes[0]), c.nodes[1:]
+	restartWithJoin(t, survivor, lost...)
+	c.recoverWithout(survivor, lost...)
+	startNodes(t, lost...)
+	c.requireStopped(lost...)
+}
+
+func getPreviousBinary(t *testing.T) string { return getReleaseBinary(t, "LAGBOUND_PREVIOUS_BINARY") }
+
+func getReleaseBinary(t *testing.T, variable string) string {
+	binary := os.Getenv(variable)
 	if binary == "" {
-		t.Skip("needs the previous release in LAGBOUND_PREVIOUS_BINARY")
+		t.Skip("needs a binary in " + variable)
 	}
 	return binary
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -19,7 +20,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/component"
@@ -106,12 +106,12 @@ func newIndex(t testing.TB, budget *memory.Budget, metric vector.Metric, dimensi
 }
 
 func newGatedIndex(
-	t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int, gate *version.Gate,
+	t testing.TB, budget *memory.Budget, metric vector.Metric, dimensions int, postponesConversion *atomic.Bool,
 ) *index.Index {
 	schema, err := record.NewSchema(dimensions, metric, record.DefaultFieldTypes)
 	require.NoError(t, err)
 	// One worker builds the same graph in every run.
-	x, err := index.New(index.Config{Schema: schema, Budget: budget, Workers: 1, VersionGate: gate})
+	x, err := index.New(index.Config{Schema: schema, Budget: budget, Workers: 1, PostponesConversion: postponesConversion})
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
 	return x

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,7 +13,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
@@ -142,11 +142,12 @@ func runWithShortCodes(t *testing.T, test func(t *testing.T, metric vector.Metri
 // TestShortCodesAfterUpgrade converts the codes of all rows from int8.
 func TestShortCodesAfterUpgrade(t *testing.T) {
 	runWithShortCodes(t, func(t *testing.T, metric vector.Metric, rows []row, classes []searchClass) {
-		var gate version.Gate
-		x := newGatedIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding), &gate)
+		var isPostponed atomic.Bool
+		isPostponed.Store(true)
+		x := newGatedIndex(t, newHalfFullBudget(t), metric, len(rows[0].embedding), &isPostponed)
 		insertRows(t, x, rows)
 		require.False(t, hasShortCodes(t, x))
-		gate.Raise(version.Current)
+		isPostponed.Store(false)
 		if runBackgroundTasks(t, x); !hasShortCodes(t, x) {
 			t.Skip("the index keeps int8 codes")
 		}

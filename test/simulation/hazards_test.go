@@ -24,7 +24,8 @@ const (
 func listConfirmationHazards() []revert {
 	return []revert{
 		{"stamp-of-earlier-epoch", replaceText(stampSource, " && slot.Epoch == last.Epoch", "")},
-		{"stamp-while-unconfirmed", replaceText(nodeSource, "!n.isLogConfirmed.Load() ||", "n.host == nil ||")},
+		{"stamp-while-unconfirmed", replaceText(nodeSource,
+			"n.host.RequireConfirmation(", "_ = n.runDirectory.StartTracking()\nn.host.RequireConfirmation(")},
 		{"stamp-below-vote-floor", replaceText(confirmationSource, "(*Group).isBelowVoteFloor", "(*Group).IsUnconfirmedCopy")},
 		{"stamp-without-next-epoch", replaceText(stampSource, "stampSlots{last, next}", "stampSlots{last}")},
 		{"expiring-vote-floor", replaceText("replication/replica/restored.go", "IsBehind(last, r.restored.voteFloor)",
@@ -51,9 +52,8 @@ type directedHazard struct {
 }
 
 func listDirectedHazards() []directedHazard {
-	const host, operations, faults = "./internal/replication/host", "./test/operations", "./test/faults"
+	const host, operations = "./internal/replication/host", "./test/operations"
 	const cluster, anonymousTest = "./internal/control/cluster", "TestAnonymousCallerInstallsNoMetadataOrAddress"
-	const upgradeTest = "TestRestoredDiskWaitsAtEveryStepOfAnUpgradeAndItsRollback"
 	const machine = "./internal/shard/statemachine"
 	return []directedHazard{
 		{"shared-before-sync", "./internal/replication/wal", "TestDataIsLocatedOnlyAfterBothSyncs",
@@ -83,9 +83,6 @@ func listDirectedHazards() []directedHazard {
 			replaceText(nodeSource, "GetVerdict()", "GetVerdict()\nif verdict == rundir.Mismatched { return safefile.ErrCorrupt }"))},
 		{"stamp-outlasts-successor", operations, "TestRecoverStopsPausedNodes",
 			replaceText(nodeSource, "n.runDirectory.RevokeStamp()", "nil")},
-		{"stamp-before-finalization", faults, upgradeTest,
-			replaceText(nodeSource, " || !n.versionGate.IsActive(version.ConfirmedStart)", "")},
-		{"no-rollback-markers", faults, upgradeTest, replaceText("node/rollback_markers.go", "if isFinalized {", "if true {")},
 		{"anonymous-caller-installs-metadata", cluster, anonymousTest, replaceText("control/cluster/manager.go",
 			"peerpb.Cluster_Join_FullMethodName", "peerpb.Cluster_Join_FullMethodName, peerpb.Cluster_Publish_FullMethodName")},
 		{"anonymous-caller-installs-address", cluster, anonymousTest, replaceText("control/cluster/discovery/exchange.go",
@@ -93,7 +90,7 @@ func listDirectedHazards() []directedHazard {
 				d.config.Transport.SetAddress(peer.ID, peer.PeerAddress)`)},
 		{"emptied-node-ignores-former-members", cluster, "TestEmptiedNodeJoinsItsFormerMembersOnlyInTheirIncarnation",
 			replaceText("control/cluster/discovery/join.go", ", d.config.RetiredState)", ")")},
-		{"recovery-does-not-finalize", operations, "TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded",
+		{"recovery-does-not-finalize", operations, "TestLostNodesOfRelease050ChangeNothingAndStopOnceUpgraded",
 			replaceText("control/cluster/metadata/incarnation.go", "s.ClusterVersion = version.Current", "")},
 		{"predecessor-is-refused", operations, "TestClientsFollowARecoveryAndNeverReturnToLostNodes",
 			replaceText("frontend/auth/cluster.go", " || slices.Contains(c.PredecessorIDs, expectedID)", "")},

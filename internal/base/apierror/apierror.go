@@ -94,7 +94,7 @@ func (e *Error) ToProto() *lagboundv1.Error {
 func FromProto(message *lagboundv1.Error) *Error {
 	return &Error{
 		Code:       message.GetCode(),
-		Reason:     decodeReason(message),
+		Reason:     message.GetReason(),
 		Message:    message.GetMessage(),
 		RetryAfter: time.Duration(message.GetRetryAfterMs()) * time.Millisecond,
 		NodeTime:   message.GetNodeTime(),

@@ -21,14 +21,14 @@ import (
 type Version uint8
 
 const (
-	// Previous is the version of release 0.5.0.
-	Previous Version = 4
+	// Previous is the version of release 0.6.0.
+	Previous Version = 5
 	// Current is the version of this build.
-	Current Version = 5
+	Current Version = 6
 )
 
 // Release 0.3.0 reports no version.
-var releases = map[Version]string{0: "0.3.0", 3: "0.4.0", 4: "0.5.0", 5: "0.6.0"}
+var releases = map[Version]string{0: "0.3.0", 3: "0.4.0", 4: "0.5.0", 5: "0.6.0", 6: "0.7.0"}
 
 // GetRelease returns the name of the release that has version v, such as "0.5.0".
 func (v Version) GetRelease() string {

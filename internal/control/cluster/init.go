@@ -164,15 +164,6 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 		return err
 	}
 	state := newInitialState(clusterID, nodes, options)
-	if err := state.CheckActive(version.RecordFormat); err != nil && state.Schema.HasLogicalTypes() {
-		return err
-	}
-	if err := state.CheckActive(version.NamedEmbeddings); err != nil && !state.Schema.HasOnlyFixedEmbedding() {
-		return err
-	}
-	if err := state.CheckActive(version.SpareNodes); err != nil && nodeCount < len(nodes) {
-		return err
-	}
 	proposal, err := metadata.EncodeState(state)
 	if err != nil {
 		return err
@@ -188,6 +179,7 @@ func newInitialState(clusterID uint64, nodes []metadata.Node, options *initOptio
 	state := &metadata.State{
 		Version: 1, ClusterID: clusterID, Schema: options.schema, LagBound: options.lagBound, ReplicaCount: options.replicaCount,
 		Nodes: nodes, InitialNodeCount: countRegularNodes(nodes), NextShardID: 1, NextPurgeID: 1,
+		ClusterVersion: version.Previous,
 	}
 	if len(state.ListNodesBelow(version.Current)) == 0 {
 		state.ClusterVersion = version.Current

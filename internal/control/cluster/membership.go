@@ -7,7 +7,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -86,14 +85,9 @@ func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner metadata.N
 // build version if they changed in a restart.
 func (m *Manager) runDescriptorLoop() {
 	self := m.config.Self
-	describeSelf := func(state *metadata.State, recorded *metadata.Node) metadata.Node {
-		node := self.InheritFrom(recorded)
-		node.IsSpare = node.IsSpare && state.IsActive(version.SpareNodes)
-		return node
-	}
 	isOutdated := func(state *metadata.State) bool {
 		recorded := state.FindNode(self.ID)
-		return recorded != nil && *recorded != describeSelf(state, recorded)
+		return recorded != nil && *recorded != self.InheritFrom(recorded)
 	}
 	recordSelf := func(state *metadata.State) error {
 		if namesake := state.FindNodeByName(self.Name); namesake != nil && namesake.ID != self.ID && isOutdated(state) {
@@ -101,7 +95,7 @@ func (m *Manager) runDescriptorLoop() {
 				discovery.ErrJoinRefused, state.FindNode(self.ID).Name, self.Name))
 		}
 		if recorded := state.FindNode(self.ID); recorded != nil {
-			*recorded = describeSelf(state, recorded)
+			*recorded = self.InheritFrom(recorded)
 		}
 		return nil
 	}

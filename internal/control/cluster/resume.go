@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
@@ -34,11 +31,7 @@ func (m *Manager) Resume(ctx context.Context, request *lagboundv1.ResumeRequest)
 	responses, _ := concurrent.CallInParallel(ctx, resumeTimeout, recipients, // The response names the nodes that failed.
 		func(ctx context.Context, id transport.NodeID) (*peerpb.WaiveWitnessesResponse, error) {
 			client := peerpb.NewConfirmationClient(m.config.Transport.GetConnection(id))
-			response, err := client.WaiveWitnesses(ctx, &peerpb.WaiveWitnessesRequest{Nodes: transport.ConvertIDs[uint64](absent)})
-			if status.Code(err) == codes.Unimplemented { // Release 0.5.0 does not wait after a reboot.
-				return &peerpb.WaiveWitnessesResponse{}, nil
-			}
-			return response, err
+			return client.WaiveWitnesses(ctx, &peerpb.WaiveWitnessesRequest{Nodes: transport.ConvertIDs[uint64](absent)})
 		})
 	response := &lagboundv1.ResumeResponse{}
 	for _, id := range recipients {

@@ -99,7 +99,7 @@ func (m *Manager) swapState(
 	ctx context.Context, base, next *metadata.State,
 ) (result *metadata.State, isApplied bool, err error) {
 	updateID := rand.Uint64()
-	next.Version = base.Version + 1
+	next.Version, next.ClusterVersion = base.Version+1, next.GetClusterVersion()
 	next.UpdateIDs = metadata.AppendToHistory(base.UpdateIDs, updateID, metadata.UpdateHistoryLength)
 	encoded, err := metadata.EncodeState(next)
 	if err != nil {

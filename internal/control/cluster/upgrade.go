@@ -84,10 +84,10 @@ func (m *Manager) servePrepareFinalization(
 
 // runFinalizationLoop finalizes the upgrade once this node leads, every member runs this build, and none postpones it.
 func (m *Manager) runFinalizationLoop() {
-	if state := m.GetState(); state != nil && len(state.ListNodesBelow(version.Previous)) > 0 {
-		m.config.Logger.Warn("some nodes last ran a release before required_release, so this node talks only to nodes "+
+	if state := m.GetState(); state != nil && state.IsBeforePreviousRelease() {
+		m.config.Logger.Warn("the cluster has not finalized an upgrade to required_release, so this node talks only to nodes "+
 			"of its own release; upgrade all nodes at once, or roll the cluster to required_release first",
-			"nodes", state.ListNodesBelow(version.Previous), "required_release", version.Previous.GetRelease())
+			"required_release", version.Previous.GetRelease())
 	}
 	for concurrent.WaitForTick(m.lifetime, m.config.PollInterval) {
 		if !m.IsLeader() || !m.isFinalizationDue(m.GetState()) {

@@ -52,7 +52,7 @@ func TestNewClusterStartsFinalizedAndRefusesThePreviousRelease(t *testing.T) {
 		require.True(t, c.nodes[0].GetState().IsFinalized())
 		outdated := c.addNode()
 		outdated.restartWithBuild(version.Previous)
-		require.ErrorContains(t, outdated.waitForFailure(), "runs release 0.5.0, expected at least 0.6.0")
+		require.ErrorContains(t, outdated.waitForFailure(), "runs release 0.6.0, expected at least 0.7.0")
 	})
 }
 
@@ -112,9 +112,9 @@ func TestVersionIsNotActivatedUntilEveryNodeHasRecordedIt(t *testing.T) {
 }
 
 func TestPreviousReleaseIsAllowedOnlyBetweenTwoUpgrades(t *testing.T) {
-	state := metadata.State{Nodes: []metadata.Node{{BuildVersion: version.Current}, {BuildVersion: version.Previous - 1}}}
+	var state metadata.State
 	require.False(t, state.AllowsPreviousRelease())
-	state.Nodes[1].BuildVersion = version.Previous
+	state.ClusterVersion = version.Previous
 	require.True(t, state.AllowsPreviousRelease())
 	state.ClusterVersion = version.Current
 	require.False(t, state.AllowsPreviousRelease())

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
@@ -93,9 +92,6 @@ func replaceExpiry(state *metadata.State, expiry metadata.Expiry, now clusterTim
 		return nil
 	}
 	if _, err := findExpiryField(state.Schema, expiry.Field); err != nil {
-		return err
-	}
-	if err := state.CheckActive(version.SuspendedExpiry); err != nil && expiry.Suspended {
 		return err
 	}
 	previous := state.Expiry

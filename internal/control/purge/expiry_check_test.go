@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 )
 
@@ -300,10 +299,6 @@ func TestSuspendedScheduleStartsNoPurgeUntilItIsSetAgain(t *testing.T) {
 	c.values = []int64{start - 1, 2 * start}
 	schedule := metadata.Expiry{Field: "expires_at", IntervalSeconds: 1, Suspended: true}
 	_, err := manager.SetExpiry(t.Context(), schedule)
-	require.ErrorContains(t, err, "a suspended expiry schedule")
-
-	c.state.ClusterVersion = version.Current
-	_, err = manager.SetExpiry(t.Context(), schedule)
 	require.NoError(t, err)
 	c.runExpiryAt(t, manager, start+1, start+2)
 	require.Len(t, c.values, 2)

@@ -8,7 +8,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -26,9 +25,6 @@ func (m *Manager) AddEmbedding(ctx context.Context, embedding record.EmbeddingSp
 	err := m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		if _, isDeclared := state.Schema.FindEmbedding(embedding.Name); isDeclared {
 			return metadata.CheckEmbeddings(state.Schema, []record.EmbeddingSpec{embedding}, "the request")
-		}
-		if err := state.CheckActive(version.NamedEmbeddings); err != nil {
-			return err
 		}
 		previous := state.Clone()
 		added, err := state.Schema.AddEmbedding(embedding)
@@ -83,9 +79,6 @@ func (m *Manager) DropEmbedding(ctx context.Context, name string) error {
 			return nil
 		} else if !isDeclared {
 			return apierror.New(apierror.InvalidArgument, "name %.64q names no embedding", name)
-		}
-		if err := state.CheckActive(version.NamedEmbeddings); err != nil {
-			return err
 		}
 		if backupID := state.GetRestoringBackupID(); backupID != "" {
 			return apierror.New(apierror.InvalidArgument, "backup %s is being restored; wait for that or abort it", backupID)

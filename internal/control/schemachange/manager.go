@@ -16,7 +16,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
@@ -83,9 +82,6 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 		_, wasDeclared := schema.FindField(name)
 		field, err := declareField(schema, name, typeName)
 		if err != nil || wasDeclared && !schema.Dropped.Contains(field.ID) {
-			return err
-		}
-		if err := state.CheckActive(version.RecordFormat); err != nil && field.LogicalType != "" {
 			return err
 		}
 		// Each estimate counts on the memory that earlier indexes leave.

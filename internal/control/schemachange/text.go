@@ -6,7 +6,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
@@ -32,9 +31,6 @@ func (m *Manager) SetTextSettings(ctx context.Context, language string, synonyms
 // updateText starts the build that change calls for, which replaces any unfinished build of the text index.
 func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) error) error {
 	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
-		if err := state.CheckActive(version.RecordFormat); err != nil {
-			return err
-		}
 		schema := state.Schema
 		previous := schema.Text.NextIndex
 		isBuildingOther := schema.IsBuilding() && previous == nil

@@ -79,8 +79,9 @@ func (t *Transfer) checkProgress() {
 
 // NewTimeoutError returns the error for a request that arrived too slowly.
 func (t *Transfer) NewTimeoutError() *apierror.Error {
-	return apierror.New(apierror.Unavailable, "%s %d bytes in %s; the minimum rate is %d bytes/s, or %d under load",
-		apierror.TransferTimeoutMessage, t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond),
+	return apierror.New(apierror.Unavailable,
+		"the request timed out after %d bytes in %s; the minimum rate is %d bytes/s, or %d under load",
+		t.byteCount.Load(), time.Since(t.startedAt).Round(time.Millisecond),
 		lenientBytesPerSecond, strictBytesPerSecond).WithReason(lagboundv1.ErrorReason_ERROR_REASON_TRANSFER_TIMEOUT)
 }
 

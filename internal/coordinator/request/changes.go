@@ -104,7 +104,7 @@ type ChangeCursor struct {
 	Next int
 }
 
-// IsSelective reports whether the cursor omits changes, which requires version.FeedSelection.
+// IsSelective reports whether the cursor omits changes.
 func (c ChangeCursor) IsSelective() bool {
 	return c.Partition.Count > 1 ||
 		slices.ContainsFunc(c.Positions, func(position ChangePosition) bool { return len(position.CopiedKey) > 0 })

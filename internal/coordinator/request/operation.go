@@ -30,9 +30,6 @@ func MeasureOperations(operations []*lagboundv1.Operation) (int, error) {
 // OperationEncoder validates and encodes operations, reusing its scratch
 // buffers. It is not safe for concurrent use.
 type OperationEncoder struct {
-	// ProtectsEmbeddings sets ProtectEmbedding in the operations for which OmitsEmbedding is true.
-	ProtectsEmbeddings bool
-
 	id           [record.MaxIDBytes]byte
 	keywords     []byte
 	fields, text record.Fields
@@ -62,7 +59,7 @@ func OmitsEmbedding(message *lagboundv1.Operation) bool {
 func (e *OperationEncoder) Append(
 	buffer []byte, schema *record.Schema, key record.Key, message *lagboundv1.Operation,
 ) ([]byte, error) {
-	return e.appendVerbatim(buffer, schema, key, message.KeepUnreadParts(), e.ProtectsEmbeddings && OmitsEmbedding(message))
+	return e.appendVerbatim(buffer, schema, key, message.KeepUnreadParts(), OmitsEmbedding(message))
 }
 
 // appendVerbatim is Append for a message in which the markers of unread parts are ordinary values.

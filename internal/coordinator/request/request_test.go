@@ -167,7 +167,7 @@ func TestNullClearsInPatchAndIsOmittedInPut(t *testing.T) {
 	message.Op = put
 	operation, err = encodeOperation(message)
 	require.NoError(t, err)
-	plain, err := encodeOperation(&operationMessage{Op: put, Id: "a"})
+	plain, err := encodeOperation(&operationMessage{Op: put, Id: "a", ClearEmbedding: true})
 	require.NoError(t, err)
 	require.Equal(t, plain, operation)
 }

@@ -107,8 +107,7 @@ func (s *Search) computeFingerprint() uint64 {
 }
 
 // EncodeCursor returns the text that continues s after a full page, or "" at the maximum depth.
-// Without storesExample, the next page reads the record of like_id again.
-func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group], storesExample bool) string {
+func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group]) string {
 	depth := s.Cursor.GetDepth() + s.K
 	if depth >= maxSearchDepth {
 		return ""
@@ -119,7 +118,7 @@ func (s *Search) EncodeCursor(page iter.Seq2[record.Key, record.Group], storesEx
 	}
 	content = s.TextFilter.appendResolution(s.Text.appendResolution(content))
 	format := byte(searchCursorFormat)
-	if s.LikeID != "" && storesExample {
+	if s.LikeID != "" {
 		format, content = exampleSearchCursorFormat, wire.AppendBytes(content, s.Embedding)
 	}
 	if s.Cursor != nil {

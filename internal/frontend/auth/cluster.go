@@ -15,8 +15,6 @@ type Cluster struct {
 	PredecessorIDs []string
 	// DetachedError is not nil if the node waits at an unrecorded peer address.
 	DetachedError error
-	// AcceptsPackedEmbeddings means that no node can run a release that refuses them.
-	AcceptsPackedEmbeddings bool
 }
 
 // CheckRequest refuses a request whose lagboundv1.ClusterHeader, expectedID, names another cluster.
@@ -48,7 +46,7 @@ func (c Cluster) SetHeaders(rpcName, expectedID string, set func(name, value str
 	case c.ID != "":
 		set(lagboundv1.ClusterHeader, c.ID)
 	}
-	if rpcName == "Write" && c.AcceptsPackedEmbeddings && c.CheckRequest(rpcName, expectedID) == nil {
+	if rpcName == "Write" && c.ID != "" && c.CheckRequest(rpcName, expectedID) == nil {
 		set(lagboundv1.PackedEmbeddingsHeader, "true")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -24,7 +23,8 @@ const (
 )
 
 // ErrIndexFull reports that a replica answers no index query for lack of memory.
-var ErrIndexFull = errors.New(apierror.IndexFullMessage)
+var ErrIndexFull = errors.New("the records exceed the index memory that --memory-limit allows; " +
+	"delete records, or raise the limit")
 
 // reconciliation is a pass that makes the index equal to the base store in one
 // range. Rows that already match cost no graph work. Only the index's writer

@@ -10,6 +10,7 @@
 package component
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
@@ -55,6 +56,8 @@ type Environment struct {
 	Meters *admission.WorkMeters
 	// VersionGate tells which formats a checkpoint may have.
 	VersionGate *version.Gate
+	// PostponesConversion is index.Config.PostponesConversion.
+	PostponesConversion *atomic.Bool
 	// GetMemoryModel describes the whole index, this component included. The caller is the writer or holds the lock.
 	GetMemoryModel func() *capacity.Model
 	// DirectoryName is a subdirectory of the checkpoint's directory, for files other than the segments of ListLogs.

@@ -14,7 +14,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/memory"
-	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/itemlog/itemlogtest"
@@ -29,8 +28,10 @@ type testArray struct {
 	items   []string
 	changes itemlog.ChangeSet
 	skips   itemlog.SkipCounts
-	log     itemlog.Log
-	writer  itemlog.Writer
+	// omitsSkips makes the array a source without Skips.
+	omitsSkips bool
+	log        itemlog.Log
+	writer     itemlog.Writer
 	// manifest and savedItems are those of the last successful checkpoint.
 	manifest   []byte
 	savedItems []string
@@ -80,8 +81,12 @@ func (a *testArray) changeRandomItems(count int) {
 func (a *testArray) writeLog() error {
 	changedCount := a.changes.Seal(len(a.items))
 	a.writer.Sequence++
+	skips := &a.skips
+	if a.omitsSkips {
+		skips = nil
+	}
 	return a.writer.Write(&a.log, itemlog.Source{
-		ItemCount: len(a.items), Changes: &a.changes, ChangedCount: changedCount, Skips: &a.skips,
+		ItemCount: len(a.items), Changes: &a.changes, ChangedCount: changedCount, Skips: skips,
 		GarbageCount: a.changes.CountSealed(a.log.GetItemCount()), RefreshFactor: refreshFactor,
 		AppendItem: func(buffer []byte, number uint32) []byte { return append(buffer, a.items[number]...) },
 	})
@@ -134,7 +139,7 @@ func (a *testArray) requireLoadable(fs vfs.FS) {
 func TestWritesAndSizeStayBounded(t *testing.T) {
 	const changesPerCheckpoint, overhead = 20, 1.1
 	a := newArray(t, vfs.NewMem())
-	a.writer.VersionGate = &version.Gate{}
+	a.omitsSkips = true
 	// A few changes accompany the growth.
 	for range 100 {
 		a.addItems(itemCount / 100)
@@ -183,10 +188,6 @@ func TestSkipsHalveTheRefreshesInAboutTheSameSpace(t *testing.T) {
 func TestSkipsLoseNoItemThroughResizesAbortsAndRestarts(t *testing.T) {
 	a := newSavedArray(t, vfs.NewMem())
 	for range 600 {
-		// A node's gate is closed until it has read its metadata.
-		if a.writer.VersionGate = nil; a.random.IntN(15) == 0 {
-			a.writer.VersionGate = &version.Gate{}
-		}
 		a.changeRandomItems(a.random.IntN(1 << a.random.IntN(11)))
 		switch length := 1 + a.random.IntN(itemCount); {
 		case a.random.IntN(15) > 0:

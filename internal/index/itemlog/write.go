@@ -10,7 +10,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/safefile"
-	"github.com/lagbound/lagbound/internal/base/version"
 )
 
 const (
@@ -55,8 +54,6 @@ type Writer struct {
 	Slice []byte
 	// WorkerCount is the maximum parallelism within a turn.
 	WorkerCount int
-	// VersionGate decides whether the cursor skips.
-	VersionGate *version.Gate
 }
 
 // Write appends the changed and the refreshed items of source to log, and syncs them. They are ignored unless
@@ -93,7 +90,7 @@ func (w *Writer) Write(log *Log, source Source) (err error) {
 func (w *Writer) planSweep(s *state, source Source, garbageCount int) sweep {
 	planned := sweep{skips: source.Skips, changes: source.Changes, start: int(s.cursor % cycleLength), passCount: 1}
 	speedup := 1
-	if source.Skips.hasCounts() && w.VersionGate.IsActive(version.SkippedRefreshes) {
+	if source.Skips.hasCounts() {
 		speedup, planned.writtenSkipCount = skipSpeedup, maxSkipCount
 	}
 	maxDebt := s.itemCount * int(1+planned.writtenSkipCount)

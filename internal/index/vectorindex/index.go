@@ -63,7 +63,7 @@ func (k Kind) Open(environment component.Environment) (component.Component, erro
 		rows:   environment.Rows, table: environment.Rows.Columns,
 		getMemoryModel: environment.GetMemoryModel, meters: environment.Meters,
 	}
-	x.update.Index, x.conversion.gate = x, environment.VersionGate
+	x.update.Index, x.conversion.isPostponed = x, environment.PostponesConversion
 	var err error
 	if x.graph, err = hnsw.New(x.getGraphConfig()); err != nil {
 		return nil, err

@@ -48,10 +48,6 @@ type Config struct {
 	IsDiskLow func() bool
 	// LocalStamp is wal.Config.LocalStamp.
 	LocalStamp wal.LocalStamp
-	// RequiresBranch, which may be nil, supplies replica.Environment.RequiresBranch. It must not block.
-	RequiresBranch func() bool
-	// ReportsLinks, if not nil, reports whether every peer sends replica.FlagMissesVoter.
-	ReportsLinks func() bool
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

@@ -7,9 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -92,10 +89,7 @@ func (h *Host) callStoreEpoch(ctx context.Context, node transport.NodeID, previo
 	response, err := h.newConfirmationClient(node).StoreEpoch(ctx, &peerpb.StoreEpochRequest{
 		Node: uint64(h.config.Transport.NodeID()), Stamp: encodeStamp(stamp), Expected: encodeStamp(previous.witnessed),
 	})
-	if status.Code(err) == codes.Unimplemented {
-		// Release 0.5.0 stores the epoch of the next frame. While it can run, no local stamp exists that the epoch must outdate.
-		return epochReply{handshake: previous}, nil
-	} else if err != nil {
+	if err != nil {
 		return epochReply{}, err
 	}
 	reply := epochReply{

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -99,18 +98,6 @@ func TestCopiesOfAllVotersConfirmEachOther(t *testing.T) {
 	c.requireAwaitedVoters(1, 3)
 	c.start(3)
 	c.requireAgreement(threeNodes, "value")
-}
-
-func TestFirstElectionBeginsABranchIfRequired(t *testing.T) {
-	c := startCluster(t, threeNodes...)
-	c.write("value")
-	c.crash(threeNodes...)
-	c.copiedNodes = threeNodes
-	c.configure = func(_ nodeID, config *Config) { config.RequiresBranch = func() bool { return true } }
-	c.start(threeNodes...)
-	c.write("later")
-	c.requireAgreement(threeNodes, "value", "later")
-	require.GreaterOrEqual(t, c.getGroup(1).GetStatus().Term, uint64(lineage.BranchTermGap))
 }
 
 func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {

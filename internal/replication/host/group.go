@@ -138,7 +138,6 @@ func (g *Group) getEnvironment() replica.Environment {
 		LongestSyncTicks:     h.slowness.longestSyncTicks.Load(),
 		IsLogNew:             h.startup.isLogNew,
 		RequiresConfirmation: h.confirmation.isPending.Load(),
-		RequiresBranch:       h.config.RequiresBranch != nil && h.config.RequiresBranch(),
 		ConfirmedBy:          *h.startup.confirmedBy.Load(),
 	}
 }

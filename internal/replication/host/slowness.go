@@ -94,9 +94,7 @@ func (h *Host) exchangeProbes() {
 	now := h.readClock()
 	monitor.detector.Update(now, delays, members)
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
-	if h.config.ReportsLinks != nil && h.config.ReportsLinks() {
-		monitor.silentNodes.Store(monitor.detector.ListSilentPeers(now, members))
-	}
+	monitor.silentNodes.Store(monitor.detector.ListSilentPeers(now, members))
 	previous, cause := h.GetSlowCause(), monitor.detector.GetCause()
 	monitor.cause.Store(cause)
 	switch {

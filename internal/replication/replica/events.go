@@ -40,8 +40,6 @@ type Environment struct {
 	IsLogNew bool
 	// RequiresConfirmation means that the log may be out of date, so the replica is silent until Confirm.
 	RequiresConfirmation bool
-	// RequiresBranch means that another history may continue the log, so an election before any leader begins a branch.
-	RequiresBranch bool
 	// ConfirmedBy holds the peers that have found the log current.
 	ConfirmedBy map[transport.NodeID]bool
 }

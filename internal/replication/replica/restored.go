@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -49,20 +48,15 @@ func (r *Replica) isElectionSuspended() bool {
 // skipTerms precedes a replica's first election while a voter has not confirmed its
 // disk. A restored disk may have voted in the next terms already, and a second leader
 // in one of them would write entries that Raft cannot tell from the first one's.
-//
-// It also precedes the election of a copy that has found no leader, because all voters may be outdated alike.
 func (r *Replica) skipTerms(m *raftpb.Message) {
-	minStep := uint64(skippedTermCount)
 	switch {
 	case r.restored.hasSkippedTerms || r.softState.Lead != raft.None:
 		return
-	case r.environment.RequiresBranch && r.getLastLeaderTick() == 0:
-		minStep = lineage.BranchTermGap
 	case r.environment.IsLogNew || !slices.ContainsFunc(membership.ListVoterNodes(r.applied.Members), r.lacksHandshake):
 		return
 	}
 	r.restored.hasSkippedTerms = true
-	term := max(r.hardState.Term, m.GetTerm()) + r.chooseTermStep(minStep)
+	term := max(r.hardState.Term, m.GetTerm()) + r.chooseTermStep(skippedTermCount)
 	r.stepResponse(raftpb.MsgAppResp, r.id, term, 0) // Raft adopts the term of any response.
 	r.election.startTick, r.election.term = r.environment.Tick+1, term
 }

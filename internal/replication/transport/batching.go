@@ -25,7 +25,7 @@ type Batch struct {
 	timer *time.Timer
 }
 
-// NewBatch returns a batch that ends after duration. All peers must support version.QueryBatches.
+// NewBatch returns a batch that ends after duration.
 func NewBatch(duration time.Duration) *Batch { return &Batch{end: time.Now().Add(duration)} }
 
 // GetEnd returns when the first step is due.

@@ -39,7 +39,7 @@ func (i identity) encode() string {
 }
 
 func decodeIdentity(header string) (identity, error) {
-	if header != "" && header[0] != protocolVersion && header[0] != handshakeVersion {
+	if header != "" && (header[0] < protocolVersion || header[0] > handshakeVersion) {
 		return identity{}, fmt.Errorf("the caller uses peer protocol version %d, and this node uses version %d",
 			header[0], handshakeVersion)
 	}

@@ -12,11 +12,12 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 )
 
-// handshakeVersion replaces protocolVersion in the identity that opens a Stream. It tells the recipient that
-// the caller has at least version.Current. Earlier releases refuse it, and send protocolVersion themselves.
-const handshakeVersion = 2
+// handshakeVersion replaces protocolVersion in the identity that opens a Stream. It tells the recipient that the caller
+// has at least version.Current. The previous release refuses it, and sends previousHandshakeVersion.
+// The releases before that one send protocolVersion.
+const handshakeVersion, previousHandshakeVersion = 3, 2
 
-// AllowPreviousRelease sets whether new streams may connect this node with an earlier release. At first they may.
+// AllowPreviousRelease sets whether new streams may connect this node with the previous release. At first they may.
 func (t *Transport) AllowPreviousRelease(isAllowed bool) { t.refusesPreviousRelease.Store(!isAllowed) }
 
 // Caller is what the handshake of a Stream says about the node that opens it. IncarnationID and Address may be absent.
@@ -27,7 +28,7 @@ type Caller struct {
 }
 
 // WatchPreviousReleaseRefusals makes the transport call report, which must not block, for each Stream with the
-// previous release's handshake that it refuses. report returns whether it needs the address that the caller omitted.
+// handshake of releases up to 0.5.0, which it refuses. report returns whether it needs the address that the caller omitted.
 func (t *Transport) WatchPreviousReleaseRefusals(report func(Caller) (needsAddress bool)) {
 	t.onPreviousReleaseRefusal.Store(&report)
 }
@@ -39,7 +40,7 @@ func (t *Transport) reportRefusal(header string) (needsAddress bool) {
 		(*report)(Caller{Node: caller.sender, IncarnationID: caller.clusterID, Address: caller.senderAddress})
 }
 
-// serveUntilIdentified answers anonymous calls with an empty message, and invokes no handler. The previous release's
+// serveUntilIdentified answers anonymous calls with an empty message, and invokes no handler. Release 0.5.0's
 // discovery takes that for a node without a cluster, and calls again with its own address, which is reported.
 func (t *Transport) serveUntilIdentified(_ context.Context, _ NodeID, stream *Stream) error {
 	server := &callServer{transport: t, stream: stream}
@@ -63,7 +64,7 @@ func (t *Transport) serveUntilIdentified(_ context.Context, _ NodeID, stream *St
 }
 
 // GetPreviousReleaseConnection is GetForeignConnection for anonymous calls
-// with the previous release's handshake, regardless of AllowPreviousRelease.
+// with the handshake of releases up to 0.5.0.
 func (t *Transport) GetPreviousReleaseConnection(address string) grpc.ClientConnInterface {
 	return &client{transport: t, address: address, header: identity{sender: t.config.NodeID}.encode(), dial: t.dialWithHeader}
 }
@@ -71,18 +72,26 @@ func (t *Transport) GetPreviousReleaseConnection(address string) grpc.ClientConn
 // streamDialer opens the Stream name at address, with header as the caller's identity.
 type streamDialer func(ctx context.Context, address, header, name string) (*Stream, error)
 
+// allowsPreviousHandshake is always true for an anonymous caller. It takes part in no group, and its calls
+// are how the lost nodes of the previous release learn of a recovery.
+func (t *Transport) allowsPreviousHandshake(header string) bool {
+	caller, err := decodeIdentity(header)
+	return !t.refusesPreviousRelease.Load() || err == nil && caller.clusterID == 0
+}
+
 // dialStream opens a Stream with the newest handshake that the recipient accepts.
 func (t *Transport) dialStream(ctx context.Context, address, header, name string) (*Stream, error) {
 	stream, err := t.dialWithHeader(ctx, address, string(rune(handshakeVersion))+header[1:], name)
-	if status.Code(err) == codes.FailedPrecondition && !t.refusesPreviousRelease.Load() {
-		return t.dialWithHeader(ctx, address, header, name)
+	if status.Code(err) == codes.FailedPrecondition && t.allowsPreviousHandshake(header) {
+		return t.dialWithHeader(ctx, address, string(rune(previousHandshakeVersion))+header[1:], name)
 	}
 	return stream, err
 }
 
 // checkHandshake is checkIdentity for the header that opens a Stream.
 func (t *Transport) checkHandshake(header string, clusterID uint64, allowsAnonymous bool) (NodeID, error) {
-	if header == "" || header[0] != protocolVersion || !t.refusesPreviousRelease.Load() {
+	if header == "" || header[0] >= handshakeVersion ||
+		header[0] == previousHandshakeVersion && t.allowsPreviousHandshake(header) {
 		return t.checkIdentity(header, clusterID, allowsAnonymous)
 	}
 	// A caller of this release gets here after another refusal, which is the one to report.

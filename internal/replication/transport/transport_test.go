@@ -93,8 +93,8 @@ func TestMismatchedIdentityNeverReachesTheHandler(t *testing.T) {
 	require.ErrorContains(t, callCheck(plain), "peer address")
 	require.Zero(t, b.callCount.Load())
 
-	_, err = decodeIdentity("\x03")
-	require.ErrorContains(t, err, "version 3")
+	_, err = decodeIdentity("\x04")
+	require.ErrorContains(t, err, "version 4")
 }
 
 func TestCallThatReachedTheHandlerCountsAsSent(t *testing.T) {

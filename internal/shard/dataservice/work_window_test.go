@@ -103,9 +103,3 @@ func TestWaitingWriteIsReleasedWithoutAPeriodicReport(t *testing.T) {
 		require.Nil(t, failure)
 	}
 }
-
-func TestReportWithoutAPlainWindowLimitsPlainEmbeddings(t *testing.T) {
-	replica := &peerpb.ReplicaReport{WorkWindows: []uint64{admission.GraphWork: 7}}
-	report := (&peerReport{}).newAdmissionReport(replica, membership.Member{})
-	require.EqualValues(t, 7, report.WorkWindow[admission.PlainGraphWork])
-}

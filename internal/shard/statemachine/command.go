@@ -13,14 +13,17 @@ import (
 // EntryVersion is the newest version of a log entry, which is a Header and
 // a sequence of commands. A command's first byte is its kind. Version 2 has the
 // encoding of version 1, and expires saved results sooner. Version 3 adds the options of a patch,
-// keyword lists and version 2 of filters. docs/internals/formats.md lists what versions 4 and 5 add.
-const EntryVersion = Version5
+// keyword lists and version 2 of filters. docs/internals/formats.md lists what later versions add.
+const EntryVersion = Version6
 
-// Version5 is the entry version of release 0.6.0, which a leader writes once it knows that the upgrade is finalized.
-// Nodes learn that at different times, so the next leader may still write Version4.
+// Version6 is the entry version of release 0.7.0, which a leader writes once it knows that the upgrade is finalized.
+// Nodes learn that at different times, so the next leader may still write Version5.
+const Version6 = 6
+
+// Version5 is the entry version of release 0.6.0. Earlier versions are only read.
 const Version5 = 5
 
-// Version4 is the entry version of release 0.5.0. Earlier versions are only read.
+// Version4 is the entry version of release 0.5.0.
 const Version4 = 4
 
 const (

@@ -153,9 +153,11 @@ func (h *history) checkReuse(i int) *apierror.Error {
 	switch {
 	case isSaved && saved.fingerprint == h.write.computeFingerprint(i):
 	case isSaved && saved.hasSucceeded():
-		message, reason = apierror.ReusedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED
+		message = "the idempotency key was already used for a different operation"
+		reason = lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED
 	case isSaved:
-		message, reason = apierror.ReusedFailedKeyMessage, lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE
+		message = "the idempotency key was already used for a different, failed operation"
+		reason = lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE
 	case id.ordinal > 0:
 		if previous, exists := h.saved.findResult(operationID{id.key, id.ordinal - 1}); exists && !previous.hasSuccessor {
 			message = "the idempotency key was already used for fewer operations"

@@ -1,6 +1,6 @@
 """Lost nodes that return on the previous release serve after a reboot, while they cannot reach the survivor.
 
-Needs LAGBOUND_PREVIOUS_BINARY. --control upgrades the lost nodes before they return."""
+Needs LAGBOUND_BINARY_0_5_0. --control upgrades the lost nodes before they return."""
 
 # Deterministic.
 import os
@@ -16,7 +16,7 @@ START_TIMEOUT = 30
 
 
 def run_scenario() -> tuple[bool, str]:
-    binary, previous_binary = os.path.abspath(sys.argv[1]), os.environ["LAGBOUND_PREVIOUS_BINARY"]
+    binary, previous_binary = os.path.abspath(sys.argv[1]), os.environ["LAGBOUND_BINARY_0_5_0"]
     with Cluster(previous_binary, BASE_PORT) as cluster:
         write_all(cluster, [{"op": "put", "id": "sold"}])
         time.sleep(2)

@@ -15,8 +15,12 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// A lost node of version.Previous has no Identify call, so the successor ends its process instead.
+// stoppableVersion is release 0.5.0. Such a lost node has no Identify call, so the successor ends its process instead.
 // journal/bugs/W42-old-lost-nodes-ignore-moved-survivor.md compares the messages that could do so.
+const stoppableVersion version.Version = 4
+
+// stoppableStateFormatVersion is the newest format of the metadata that stoppableVersion reads.
+const stoppableStateFormatVersion = 3
 
 // maxRefusedCallerCount bounds the addresses that wait for runRefusedCallerLoop. A refused caller dials again.
 const maxRefusedCallerCount = 64
@@ -60,7 +64,7 @@ func (d *Discoverer) runRefusedCallerLoop() {
 	}
 }
 
-// stopPreviousReleaseNodes ends each process at addresses that runs version.Previous, and that a recovery has given up.
+// stopPreviousReleaseNodes ends each process at addresses that runs stoppableVersion, and that a recovery has given up.
 func (d *Discoverer) stopPreviousReleaseNodes(addresses []string) {
 	if len(d.member.GetIdentity().Incarnation.Predecessors) == 0 {
 		return
@@ -80,7 +84,7 @@ func (d *Discoverer) stopPreviousReleaseNode(ctx context.Context, address string
 		return err
 	}
 	node := metadata.NewNode(response.Node)
-	if node.BuildVersion != version.Previous || len(response.State) == 0 {
+	if node.BuildVersion != stoppableVersion || len(response.State) == 0 {
 		return nil
 	}
 	state, err := metadata.DecodeState(response.State)
@@ -92,12 +96,12 @@ func (d *Discoverer) stopPreviousReleaseNode(ctx context.Context, address string
 		return err
 	}
 	_, err = client.Publish(ctx, request) // The recipient refuses the state even if it exits.
-	d.config.Logger.Warn("told a lost node of the previous release to exit; run `lagbound reset` on it before it starts again",
+	d.config.Logger.Warn("told a lost node of release 0.5.0 to exit; run `lagbound reset` on it before it starts again",
 		"name", node.Name, "address", address, "response", err)
 	return nil
 }
 
-// hasGivenUp reports whether this node's incarnation continues without the node id of version.Previous, which has state.
+// hasGivenUp reports whether this node's incarnation continues without the node id of stoppableVersion, which has state.
 // That release begins an incarnation at each move of a majority, so the earlier ones of state count too.
 func (d *Discoverer) hasGivenUp(id transport.NodeID, state *metadata.State) bool {
 	own := d.member.GetIdentity()
@@ -107,7 +111,7 @@ func (d *Discoverer) hasGivenUp(id transport.NodeID, state *metadata.State) bool
 		})
 }
 
-// newExitRequest returns a request that makes the node id of version.Previous exit, and store nothing. It modifies that
+// newExitRequest returns a request that makes the node id of stoppableVersion exit, and store nothing. It modifies that
 // node's state. The release refuses a state of another cluster ID, and exits if a state that it has refused decommissions it.
 func newExitRequest(state *metadata.State, id transport.NodeID) (*peerpb.PublishRequest, error) {
 	state.ClusterID = ^state.ClusterID
@@ -117,6 +121,7 @@ func newExitRequest(state *metadata.State, id transport.NodeID) (*peerpb.Publish
 	if err != nil {
 		return nil, err
 	}
+	encoded.Data[0] = stoppableStateFormatVersion
 	return &peerpb.PublishRequest{StateVersion: math.MaxUint64, State: encoded.Data}, nil
 }
 

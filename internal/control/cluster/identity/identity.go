@@ -18,7 +18,7 @@ type Incarnation struct {
 	// Survivors began the incarnation, without LostNodes. Both are sorted.
 	Survivors []transport.NodeID `json:"survivors,omitempty"`
 	LostNodes []transport.NodeID `json:"lost_nodes,omitempty"`
-	// LostAddresses has the peer addresses of the nodes that were given up while they could run the previous release.
+	// LostAddresses has the peer addresses of the nodes that were given up while they could run release 0.5.0.
 	LostAddresses map[transport.NodeID]string `json:"lost_addresses,omitempty"`
 	// FirstVersion is set only by release 0.5.0, which compares it, so an update during an upgrade must keep it.
 	FirstVersion uint64 `json:"first_version,omitempty"`

@@ -19,9 +19,9 @@ import (
 const (
 	// stateFormatVersion is the first byte of an encoded State. All versions are the same JSON document.
 	// They keep a release from updating a state that has fields which it would drop.
-	stateFormatVersion = 4
+	stateFormatVersion = 5
 	// PreviousStateFormatVersion is written until the upgrade from version.Previous is finalized.
-	PreviousStateFormatVersion = 3
+	PreviousStateFormatVersion = 4
 	// MaxStateBytes bounds the JSON document.
 	MaxStateBytes = 4 << 20
 	// MaxEncodedStateBytes bounds its compressed form, which must fit in one Raft command.

@@ -35,10 +35,12 @@ func (s *State) ListNodesBelow(buildVersion version.Version) (names []string) {
 }
 
 // AllowsPreviousRelease reports whether a node of this build may exchange messages with the previous release.
-// The handshake cannot tell that release from older ones, so a member that may still run one excludes them all.
-func (s *State) AllowsPreviousRelease() bool {
-	return !s.IsFinalized() && len(s.ListNodesBelow(version.Previous)) == 0
-}
+// A node of that release whose own upgrade is not finalized still relies on the formats before it.
+func (s *State) AllowsPreviousRelease() bool { return s.ClusterVersion == version.Previous }
+
+// IsBeforePreviousRelease reports whether the cluster has never had the version of the previous release.
+// The first update by this build ends that.
+func (s *State) IsBeforePreviousRelease() bool { return s.ClusterVersion < version.Previous }
 
 // checkBuildVersion returns an error if node cannot be a member of a cluster that has clusterVersion.
 func checkBuildVersion(node Node, clusterVersion version.Version) error {

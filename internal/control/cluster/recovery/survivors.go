@@ -118,7 +118,7 @@ func (r *recovery) collectLostAddresses() map[transport.NodeID]string {
 		maps.Copy(addresses, survivor.Incarnation.LostAddresses)
 	}
 	for _, node := range r.state.Nodes {
-		if !r.state.IsFinalized() && slices.Contains(r.lost, node.ID) && node.PeerAddress != "" {
+		if r.state.IsBeforePreviousRelease() && slices.Contains(r.lost, node.ID) && node.PeerAddress != "" {
 			addresses[node.ID] = node.PeerAddress
 		}
 	}
