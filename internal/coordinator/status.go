@@ -67,6 +67,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		ClusterVersion: table.State.GetClusterVersion().GetRelease(),
 		PendingUpgrade: table.State.DescribePendingUpgrade(reports),
 	}
+	response.Embeddings = metadata.DescribeBackupEmbeddings(table.State.Schema)
 	response.HasSourceVersions = hasSourceVersions(reports)
 	addJobStatus(response, table.State.Purges)
 	c.addSchemaStatus(ctx, table.State, response)
@@ -96,6 +97,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
 	message := &lagboundv1.Schema{Fields: map[string]string{}, Text: textschema.DescribeSettings(schema)}
+	message.FieldOptions = textschema.DescribeFieldOptions(schema)
 	metadata.DescribeEmbeddings(message, schema)
 	for _, field := range schema.Fields {
 		message.Fields[field.Name] = field.GetTypeName()

@@ -6143,7 +6143,9 @@ type StatusResponse struct {
 	// The running updates and the five newest finished ones, newest first.
 	Updates []*UpdateStatus `protobuf:"bytes,81,rep,name=updates,proto3" json:"updates,omitempty"`
 	// The mean of the nodes' search_recall. Unset if none has one.
-	SearchRecall  *float64 `protobuf:"fixed64,22,opt,name=search_recall,json=searchRecall,proto3,oneof" json:"search_recall,omitempty"`
+	SearchRecall *float64 `protobuf:"fixed64,22,opt,name=search_recall,json=searchRecall,proto3,oneof" json:"search_recall,omitempty"`
+	// The version of schema, and the serial numbers of its embeddings. Unset by a node of release 0.6.0.
+	Embeddings    *BackupEmbeddings `protobuf:"bytes,82,opt,name=embeddings,proto3" json:"embeddings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6309,6 +6311,13 @@ func (x *StatusResponse) GetSearchRecall() float64 {
 		return *x.SearchRecall
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetEmbeddings() *BackupEmbeddings {
+	if x != nil {
+		return x.Embeddings
+	}
+	return nil
 }
 
 type GetRoutesRequest struct {
@@ -7594,8 +7603,8 @@ type ReadBackupRequest struct {
 	// The call fails with NOT_FOUND if the cursor's snapshot is lost.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 2 says that the caller keeps values of every type. It is required once the schema has a type other than keyword,
-	// keyword_list and int64, or other embeddings than its first float32 one, or a write has had a source_version.
-	// The clients set it.
+	// keyword_list and int64, or other embeddings than its first float32 one, or a write has had a source_version,
+	// and while there is a language, a synonym or a suspended expiry schedule. The clients set it.
 	RecordFormat  uint32 `protobuf:"varint,3,opt,name=record_format,json=recordFormat,proto3" json:"record_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7652,7 +7661,7 @@ func (x *ReadBackupRequest) GetRecordFormat() uint32 {
 	return 0
 }
 
-// BackupEmbeddings describes the embeddings that the names in one page of a backup refer to.
+// BackupEmbeddings describes the embeddings that the names in a status, or in one page of a backup, refer to.
 type BackupEmbeddings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change of the schema.
@@ -7809,7 +7818,8 @@ func (x *ReadBackupResponse) GetEmbeddings() *BackupEmbeddings {
 type BeginRestoreRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// The cluster must have the same dimensions and metric, and at least these fields.
+	// The cluster must have at least these embeddings and fields. It adopts the language, the synonyms and the field
+	// options if it has none of its own, and refuses different ones.
 	Schema *Schema `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Every version given out after the restore is above this.
 	MaxVersion    uint64 `protobuf:"varint,3,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
@@ -8215,8 +8225,10 @@ type IndexStatus struct {
 	// From 0 to 1.
 	Progress float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Set for a text field, as in FieldOptions.
-	Weight        *float64 `protobuf:"fixed64,30,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
-	MeanLength    *float64 `protobuf:"fixed64,31,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
+	Weight     *float64 `protobuf:"fixed64,30,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	MeanLength *float64 `protobuf:"fixed64,31,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
+	// The state is building, and an earlier text index answers for the field until the build ends.
+	Rebuilding    bool `protobuf:"varint,32,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8284,6 +8296,13 @@ func (x *IndexStatus) GetMeanLength() float64 {
 		return *x.MeanLength
 	}
 	return 0
+}
+
+func (x *IndexStatus) GetRebuilding() bool {
+	if x != nil {
+		return x.Rebuilding
+	}
+	return false
 }
 
 type AddIndexRequest struct {
@@ -9662,7 +9681,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x05 \x01(\tR\tcreatedAt\"3\n" +
 	"\rStatusRequest\x12\"\n" +
-	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xef\x06\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\"\xae\a\n" +
 	"\x0eStatusResponse\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12'\n" +
 	"\x10max_index_lag_ms\x18\x02 \x01(\x04R\rmaxIndexLagMs\x12'\n" +
@@ -9684,7 +9703,10 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x0fpending_upgrade\x18) \x01(\v2\x1b.lagbound.v1.PendingUpgradeR\x0ependingUpgrade\x12.\n" +
 	"\x13has_source_versions\x18P \x01(\bR\x11hasSourceVersions\x123\n" +
 	"\aupdates\x18Q \x03(\v2\x19.lagbound.v1.UpdateStatusR\aupdates\x12(\n" +
-	"\rsearch_recall\x18\x16 \x01(\x01H\x00R\fsearchRecall\x88\x01\x01B\x10\n" +
+	"\rsearch_recall\x18\x16 \x01(\x01H\x00R\fsearchRecall\x88\x01\x01\x12=\n" +
+	"\n" +
+	"embeddings\x18R \x01(\v2\x1d.lagbound.v1.BackupEmbeddingsR\n" +
+	"embeddingsB\x10\n" +
 	"\x0e_search_recall\"\x12\n" +
 	"\x10GetRoutesRequest\"I\n" +
 	"\x05Route\x12\x1d\n" +
@@ -9822,14 +9844,17 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x19\n" +
 	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\"0\n" +
 	"\x14AbortRestoreResponse\x12\x18\n" +
-	"\aaborted\x18\x01 \x01(\bR\aaborted\"\xcc\x01\n" +
+	"\aaborted\x18\x01 \x01(\bR\aaborted\"\xec\x01\n" +
 	"\vIndexStatus\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.lagbound.v1.IndexStateR\x05state\x12\x1a\n" +
 	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x1b\n" +
 	"\x06weight\x18\x1e \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
 	"\vmean_length\x18\x1f \x01(\x01H\x01R\n" +
-	"meanLength\x88\x01\x01B\t\n" +
+	"meanLength\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"rebuilding\x18  \x01(\bR\n" +
+	"rebuildingB\t\n" +
 	"\a_weightB\x0e\n" +
 	"\f_mean_length\"\x99\x01\n" +
 	"\x0fAddIndexRequest\x12\x14\n" +
@@ -10279,137 +10304,138 @@ var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	79,  // 112: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
 	93,  // 113: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
 	68,  // 114: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
-	83,  // 115: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	75,  // 116: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	96,  // 117: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	99,  // 118: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
-	15,  // 119: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	101, // 120: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	37,  // 121: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	168, // 122: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	169, // 123: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	15,  // 124: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	104, // 125: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	75,  // 126: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	15,  // 127: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 128: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	77,  // 129: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	126, // 130: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 131: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 132: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 133: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 134: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 135: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 136: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 137: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 138: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 139: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 140: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	32,  // 141: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 142: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 143: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 144: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 145: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 146: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	13,  // 147: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 148: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 149: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	44,  // 150: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	13,  // 151: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 152: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 153: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 154: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 155: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 156: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 157: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 158: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 159: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	76,  // 160: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	74,  // 161: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	74,  // 162: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	16,  // 163: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	18,  // 164: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	20,  // 165: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	22,  // 166: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	25,  // 167: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	28,  // 168: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	36,  // 169: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	39,  // 170: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	42,  // 171: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	47,  // 172: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	54,  // 173: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	56,  // 174: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	58,  // 175: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	60,  // 176: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	62,  // 177: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	64,  // 178: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	66,  // 179: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	69,  // 180: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	80,  // 181: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	82,  // 182: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	85,  // 183: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	87,  // 184: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	89,  // 185: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	91,  // 186: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	94,  // 187: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	97,  // 188: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	100, // 189: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	103, // 190: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	106, // 191: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	108, // 192: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	110, // 193: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	112, // 194: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	115, // 195: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	117, // 196: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	123, // 197: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	119, // 198: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	121, // 199: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	125, // 200: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	128, // 201: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	17,  // 202: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	19,  // 203: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	21,  // 204: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	23,  // 205: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	27,  // 206: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	30,  // 207: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	38,  // 208: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	40,  // 209: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	45,  // 210: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	51,  // 211: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	55,  // 212: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	57,  // 213: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	59,  // 214: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	61,  // 215: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	63,  // 216: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	65,  // 217: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	67,  // 218: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	70,  // 219: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	81,  // 220: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	84,  // 221: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	86,  // 222: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	88,  // 223: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	90,  // 224: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	92,  // 225: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	95,  // 226: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	98,  // 227: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	102, // 228: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	105, // 229: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	107, // 230: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	109, // 231: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	111, // 232: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	113, // 233: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	116, // 234: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	118, // 235: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	124, // 236: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	120, // 237: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	122, // 238: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	127, // 239: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	129, // 240: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	202, // [202:241] is the sub-list for method output_type
-	163, // [163:202] is the sub-list for method input_type
-	163, // [163:163] is the sub-list for extension type_name
-	163, // [163:163] is the sub-list for extension extendee
-	0,   // [0:163] is the sub-list for field type_name
+	104, // 115: lagbound.v1.StatusResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	83,  // 116: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	75,  // 117: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	96,  // 118: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	99,  // 119: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	15,  // 120: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	101, // 121: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	37,  // 122: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	168, // 123: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	169, // 124: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	15,  // 125: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	104, // 126: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	75,  // 127: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	15,  // 128: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 129: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	77,  // 130: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	126, // 131: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 132: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 133: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 134: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 135: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 136: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 137: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 138: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 139: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 140: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 141: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	32,  // 142: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 143: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 144: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 145: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 146: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 147: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	13,  // 148: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 149: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 150: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	44,  // 151: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	13,  // 152: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	32,  // 153: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	41,  // 154: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 155: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	44,  // 156: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	32,  // 157: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 158: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	32,  // 159: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 160: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	76,  // 161: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	74,  // 162: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	74,  // 163: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	16,  // 164: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	18,  // 165: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	20,  // 166: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	22,  // 167: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	25,  // 168: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	28,  // 169: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	36,  // 170: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	39,  // 171: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	42,  // 172: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	47,  // 173: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	54,  // 174: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	56,  // 175: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	58,  // 176: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	60,  // 177: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	62,  // 178: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	64,  // 179: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	66,  // 180: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	69,  // 181: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	80,  // 182: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	82,  // 183: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	85,  // 184: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	87,  // 185: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	89,  // 186: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	91,  // 187: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	94,  // 188: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	97,  // 189: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	100, // 190: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	103, // 191: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	106, // 192: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	108, // 193: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	110, // 194: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	112, // 195: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	115, // 196: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	117, // 197: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	123, // 198: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	119, // 199: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	121, // 200: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	125, // 201: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	128, // 202: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	17,  // 203: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	19,  // 204: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	21,  // 205: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	23,  // 206: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	27,  // 207: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	30,  // 208: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	38,  // 209: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	40,  // 210: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	45,  // 211: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	51,  // 212: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	55,  // 213: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	57,  // 214: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	59,  // 215: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	61,  // 216: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	63,  // 217: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	65,  // 218: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	67,  // 219: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	70,  // 220: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	81,  // 221: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	84,  // 222: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	86,  // 223: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	88,  // 224: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	90,  // 225: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	92,  // 226: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	95,  // 227: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	98,  // 228: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	102, // 229: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	105, // 230: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	107, // 231: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	109, // 232: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	111, // 233: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	113, // 234: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	116, // 235: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	118, // 236: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	124, // 237: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	120, // 238: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	122, // 239: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	127, // 240: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	129, // 241: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	203, // [203:242] is the sub-list for method output_type
+	164, // [164:203] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }

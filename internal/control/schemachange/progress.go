@@ -160,6 +160,8 @@ func (m *Manager) DescribeIndexes(
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeProgress(field.ID)
 		} else if next := schema.Text.NextIndex; next != nil && field.LogicalType == record.Text {
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeComponentProgress(next.ID)
+			status.Rebuilding = schema.Text.Index != nil &&
+				slices.ContainsFunc(schema.Text.Index.Fields, func(indexed record.Field) bool { return indexed.ID == field.ID })
 		}
 		if field.LogicalType == record.Text {
 			weight, meanLength := textschema.GetFieldParameters(field)

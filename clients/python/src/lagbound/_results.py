@@ -245,6 +245,15 @@ class Schema(TypedDict):
     text: NotRequired[TextSettings]
 
 
+class BackupEmbeddings(TypedDict):
+    """The embeddings of one version of the schema. A name that is added again has a new serial."""
+
+    schema_version: int
+    declared: dict[str, EmbeddingParameters]
+    serials: dict[str, int]
+    last_serial: int
+
+
 class NodeStatus(TypedDict):
     name: str
     state: Literal["live", "down", "decommissioning"]
@@ -286,6 +295,7 @@ class IndexStatus(TypedDict):
     progress: float
     weight: NotRequired[float]
     mean_length: NotRequired[float]
+    rebuilding: NotRequired[bool]
 
 
 class Expiry(TypedDict):
@@ -335,6 +345,7 @@ class Status(TypedDict):
     nodes: list[NodeStatus]
     shards: list[ShardStatus]
     schema: Schema
+    embeddings: NotRequired[BackupEmbeddings]
     lag_bound_ms: int
     warnings: list[str]
     indexes: list[IndexStatus]

@@ -75,7 +75,7 @@ func describeEmbedding(embedding record.EmbeddingSpec) *lagboundv1.EmbeddingPara
 	}
 }
 
-// DescribeBackupEmbeddings returns the embeddings of a page of a backup that was converted with schema.
+// DescribeBackupEmbeddings returns the version of schema, and its embeddings with their serial numbers.
 func DescribeBackupEmbeddings(schema *record.Schema) *lagboundv1.BackupEmbeddings {
 	message := &lagboundv1.BackupEmbeddings{
 		SchemaVersion: schema.Version, LastSerial: schema.LastEmbeddingSerial,

@@ -49,3 +49,15 @@ func DescribeSettings(schema *record.Schema) *lagboundv1.TextSettings {
 	}
 	return message
 }
+
+// DescribeFieldOptions returns the options of the fields that do not have the default ones, by name.
+func DescribeFieldOptions(schema *record.Schema) map[string]*lagboundv1.FieldOptions {
+	described := map[string]*lagboundv1.FieldOptions{}
+	for _, field := range schema.Fields {
+		if field.Weight != 0 || field.MeanLength != 0 {
+			weight, meanLength := GetFieldParameters(field)
+			described[field.Name] = &lagboundv1.FieldOptions{Weight: &weight, MeanLength: &meanLength}
+		}
+	}
+	return described
+}
