@@ -656,8 +656,10 @@ func (x *LocalCopy) GetBootstrapped() bool {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *NodeDescriptor        `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *NodeDescriptor        `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Set if the node has set its data aside by itself. It may then replace only the member that it was.
+	Former        *FormerMembership `protobuf:"bytes,2,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +701,74 @@ func (x *JoinRequest) GetNode() *NodeDescriptor {
 	return nil
 }
 
+func (x *JoinRequest) GetFormer() *FormerMembership {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+// See metadata.FormerMembership.
+type FormerMembership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	IncarnationId uint64                 `protobuf:"fixed64,2,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	MovedFrom     string                 `protobuf:"bytes,3,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerMembership) Reset() {
+	*x = FormerMembership{}
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerMembership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerMembership) ProtoMessage() {}
+
+func (x *FormerMembership) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerMembership.ProtoReflect.Descriptor instead.
+func (*FormerMembership) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FormerMembership) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FormerMembership) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
+func (x *FormerMembership) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
+}
+
 type JoinResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         []byte                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -708,7 +778,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +790,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[11]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +803,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinResponse) GetState() []byte {
@@ -753,7 +823,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +835,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[12]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +848,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PublishRequest) GetStateVersion() uint64 {
@@ -803,7 +873,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +885,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[13]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,20 +898,22 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type PollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's node ID if it leads the metadata group, otherwise 0.
-	Leader        uint64 `protobuf:"fixed64,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leader uint64 `protobuf:"fixed64,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	// As in the caller's NodeReport.
+	PostponingNodes map[uint64]string `protobuf:"bytes,2,rep,name=postponing_nodes,json=postponingNodes,proto3" json:"postponing_nodes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +925,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[14]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +938,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollRequest) GetLeader() uint64 {
@@ -874,6 +946,13 @@ func (x *PollRequest) GetLeader() uint64 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *PollRequest) GetPostponingNodes() map[uint64]string {
+	if x != nil {
+		return x.PostponingNodes
+	}
+	return nil
 }
 
 type PollResponse struct {
@@ -888,7 +967,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +979,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[15]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +992,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PollResponse) GetReport() *NodeReport {
@@ -949,7 +1028,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1040,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[16]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1053,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExchangeRequest) GetStateVersion() uint64 {
@@ -1005,7 +1084,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1096,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[17]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1109,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExchangeResponse) GetServed() bool {
@@ -1063,7 +1142,7 @@ type PrepareFinalizationRequest struct {
 
 func (x *PrepareFinalizationRequest) Reset() {
 	*x = PrepareFinalizationRequest{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1154,7 @@ func (x *PrepareFinalizationRequest) String() string {
 func (*PrepareFinalizationRequest) ProtoMessage() {}
 
 func (x *PrepareFinalizationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[18]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1167,7 @@ func (x *PrepareFinalizationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareFinalizationRequest.ProtoReflect.Descriptor instead.
 func (*PrepareFinalizationRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PrepareFinalizationRequest) GetClusterVersion() uint32 {
@@ -1106,7 +1185,7 @@ type PrepareFinalizationResponse struct {
 
 func (x *PrepareFinalizationResponse) Reset() {
 	*x = PrepareFinalizationResponse{}
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1197,7 @@ func (x *PrepareFinalizationResponse) String() string {
 func (*PrepareFinalizationResponse) ProtoMessage() {}
 
 func (x *PrepareFinalizationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[19]
+	mi := &file_lagbound_peer_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1210,7 @@ func (x *PrepareFinalizationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareFinalizationResponse.ProtoReflect.Descriptor instead.
 func (*PrepareFinalizationResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_peer_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 var File_lagbound_peer_v1_cluster_proto protoreflect.FileDescriptor
@@ -1181,17 +1260,27 @@ const file_lagbound_peer_v1_cluster_proto_rawDesc = "" +
 	"\tLocalCopy\x126\n" +
 	"\bacceptor\x18\x01 \x01(\v2\x1a.lagbound.peer.v1.AcceptorR\bacceptor\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\"\n" +
-	"\fbootstrapped\x18\x03 \x01(\bR\fbootstrapped\"C\n" +
+	"\fbootstrapped\x18\x03 \x01(\bR\fbootstrapped\"\x7f\n" +
 	"\vJoinRequest\x124\n" +
-	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\"$\n" +
+	"\x04node\x18\x01 \x01(\v2 .lagbound.peer.v1.NodeDescriptorR\x04node\x12:\n" +
+	"\x06former\x18\x02 \x01(\v2\".lagbound.peer.v1.FormerMembershipR\x06former\"q\n" +
+	"\x10FormerMembership\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
+	"\x0eincarnation_id\x18\x02 \x01(\x06R\rincarnationId\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x03 \x01(\tR\tmovedFrom\"$\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\"K\n" +
 	"\x0ePublishRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\x11\n" +
-	"\x0fPublishResponse\"%\n" +
+	"\x0fPublishResponse\"\xc8\x01\n" +
 	"\vPollRequest\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\x06R\x06leader\"\xad\x01\n" +
+	"\x06leader\x18\x01 \x01(\x06R\x06leader\x12]\n" +
+	"\x10postponing_nodes\x18\x02 \x03(\v22.lagbound.peer.v1.PollRequest.PostponingNodesEntryR\x0fpostponingNodes\x1aB\n" +
+	"\x14PostponingNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
 	"\fPollResponse\x124\n" +
 	"\x06report\x18\x01 \x01(\v2\x1c.lagbound.peer.v1.NodeReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12B\n" +
@@ -1228,7 +1317,7 @@ func file_lagbound_peer_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_cluster_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_lagbound_peer_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_lagbound_peer_v1_cluster_proto_goTypes = []any{
 	(*NodeDescriptor)(nil),              // 0: lagbound.peer.v1.NodeDescriptor
 	(*DiscoverRequest)(nil),             // 1: lagbound.peer.v1.DiscoverRequest
@@ -1241,17 +1330,19 @@ var file_lagbound_peer_v1_cluster_proto_goTypes = []any{
 	(*VoteResponse)(nil),                // 8: lagbound.peer.v1.VoteResponse
 	(*LocalCopy)(nil),                   // 9: lagbound.peer.v1.LocalCopy
 	(*JoinRequest)(nil),                 // 10: lagbound.peer.v1.JoinRequest
-	(*JoinResponse)(nil),                // 11: lagbound.peer.v1.JoinResponse
-	(*PublishRequest)(nil),              // 12: lagbound.peer.v1.PublishRequest
-	(*PublishResponse)(nil),             // 13: lagbound.peer.v1.PublishResponse
-	(*PollRequest)(nil),                 // 14: lagbound.peer.v1.PollRequest
-	(*PollResponse)(nil),                // 15: lagbound.peer.v1.PollResponse
-	(*ExchangeRequest)(nil),             // 16: lagbound.peer.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),            // 17: lagbound.peer.v1.ExchangeResponse
-	(*PrepareFinalizationRequest)(nil),  // 18: lagbound.peer.v1.PrepareFinalizationRequest
-	(*PrepareFinalizationResponse)(nil), // 19: lagbound.peer.v1.PrepareFinalizationResponse
-	(*NodeReport)(nil),                  // 20: lagbound.peer.v1.NodeReport
-	(*ShardInfo)(nil),                   // 21: lagbound.peer.v1.ShardInfo
+	(*FormerMembership)(nil),            // 11: lagbound.peer.v1.FormerMembership
+	(*JoinResponse)(nil),                // 12: lagbound.peer.v1.JoinResponse
+	(*PublishRequest)(nil),              // 13: lagbound.peer.v1.PublishRequest
+	(*PublishResponse)(nil),             // 14: lagbound.peer.v1.PublishResponse
+	(*PollRequest)(nil),                 // 15: lagbound.peer.v1.PollRequest
+	(*PollResponse)(nil),                // 16: lagbound.peer.v1.PollResponse
+	(*ExchangeRequest)(nil),             // 17: lagbound.peer.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),            // 18: lagbound.peer.v1.ExchangeResponse
+	(*PrepareFinalizationRequest)(nil),  // 19: lagbound.peer.v1.PrepareFinalizationRequest
+	(*PrepareFinalizationResponse)(nil), // 20: lagbound.peer.v1.PrepareFinalizationResponse
+	nil,                                 // 21: lagbound.peer.v1.PollRequest.PostponingNodesEntry
+	(*NodeReport)(nil),                  // 22: lagbound.peer.v1.NodeReport
+	(*ShardInfo)(nil),                   // 23: lagbound.peer.v1.ShardInfo
 }
 var file_lagbound_peer_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.DiscoverRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
@@ -1262,29 +1353,31 @@ var file_lagbound_peer_v1_cluster_proto_depIdxs = []int32{
 	7,  // 5: lagbound.peer.v1.VoteResponse.acceptor:type_name -> lagbound.peer.v1.Acceptor
 	7,  // 6: lagbound.peer.v1.LocalCopy.acceptor:type_name -> lagbound.peer.v1.Acceptor
 	0,  // 7: lagbound.peer.v1.JoinRequest.node:type_name -> lagbound.peer.v1.NodeDescriptor
-	20, // 8: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
-	21, // 9: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
-	1,  // 10: lagbound.peer.v1.Cluster.Discover:input_type -> lagbound.peer.v1.DiscoverRequest
-	3,  // 11: lagbound.peer.v1.Cluster.Identify:input_type -> lagbound.peer.v1.IdentifyRequest
-	6,  // 12: lagbound.peer.v1.Cluster.Vote:input_type -> lagbound.peer.v1.VoteRequest
-	10, // 13: lagbound.peer.v1.Cluster.Join:input_type -> lagbound.peer.v1.JoinRequest
-	12, // 14: lagbound.peer.v1.Cluster.Publish:input_type -> lagbound.peer.v1.PublishRequest
-	14, // 15: lagbound.peer.v1.Cluster.Poll:input_type -> lagbound.peer.v1.PollRequest
-	16, // 16: lagbound.peer.v1.Cluster.Exchange:input_type -> lagbound.peer.v1.ExchangeRequest
-	18, // 17: lagbound.peer.v1.Cluster.PrepareFinalization:input_type -> lagbound.peer.v1.PrepareFinalizationRequest
-	2,  // 18: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
-	4,  // 19: lagbound.peer.v1.Cluster.Identify:output_type -> lagbound.peer.v1.IdentifyResponse
-	8,  // 20: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
-	11, // 21: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
-	13, // 22: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
-	15, // 23: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
-	17, // 24: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
-	19, // 25: lagbound.peer.v1.Cluster.PrepareFinalization:output_type -> lagbound.peer.v1.PrepareFinalizationResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 8: lagbound.peer.v1.JoinRequest.former:type_name -> lagbound.peer.v1.FormerMembership
+	21, // 9: lagbound.peer.v1.PollRequest.postponing_nodes:type_name -> lagbound.peer.v1.PollRequest.PostponingNodesEntry
+	22, // 10: lagbound.peer.v1.PollResponse.report:type_name -> lagbound.peer.v1.NodeReport
+	23, // 11: lagbound.peer.v1.PollResponse.metadata_group:type_name -> lagbound.peer.v1.ShardInfo
+	1,  // 12: lagbound.peer.v1.Cluster.Discover:input_type -> lagbound.peer.v1.DiscoverRequest
+	3,  // 13: lagbound.peer.v1.Cluster.Identify:input_type -> lagbound.peer.v1.IdentifyRequest
+	6,  // 14: lagbound.peer.v1.Cluster.Vote:input_type -> lagbound.peer.v1.VoteRequest
+	10, // 15: lagbound.peer.v1.Cluster.Join:input_type -> lagbound.peer.v1.JoinRequest
+	13, // 16: lagbound.peer.v1.Cluster.Publish:input_type -> lagbound.peer.v1.PublishRequest
+	15, // 17: lagbound.peer.v1.Cluster.Poll:input_type -> lagbound.peer.v1.PollRequest
+	17, // 18: lagbound.peer.v1.Cluster.Exchange:input_type -> lagbound.peer.v1.ExchangeRequest
+	19, // 19: lagbound.peer.v1.Cluster.PrepareFinalization:input_type -> lagbound.peer.v1.PrepareFinalizationRequest
+	2,  // 20: lagbound.peer.v1.Cluster.Discover:output_type -> lagbound.peer.v1.DiscoverResponse
+	4,  // 21: lagbound.peer.v1.Cluster.Identify:output_type -> lagbound.peer.v1.IdentifyResponse
+	8,  // 22: lagbound.peer.v1.Cluster.Vote:output_type -> lagbound.peer.v1.VoteResponse
+	12, // 23: lagbound.peer.v1.Cluster.Join:output_type -> lagbound.peer.v1.JoinResponse
+	14, // 24: lagbound.peer.v1.Cluster.Publish:output_type -> lagbound.peer.v1.PublishResponse
+	16, // 25: lagbound.peer.v1.Cluster.Poll:output_type -> lagbound.peer.v1.PollResponse
+	18, // 26: lagbound.peer.v1.Cluster.Exchange:output_type -> lagbound.peer.v1.ExchangeResponse
+	20, // 27: lagbound.peer.v1.Cluster.PrepareFinalization:output_type -> lagbound.peer.v1.PrepareFinalizationResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_cluster_proto_init() }
@@ -1299,7 +1392,7 @@ func file_lagbound_peer_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_cluster_proto_rawDesc), len(file_lagbound_peer_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

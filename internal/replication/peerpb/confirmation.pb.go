@@ -490,7 +490,9 @@ func (x *WaiveWitnessesRequest) GetNodes() []uint64 {
 type WaiveWitnessesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the node was waiting for one of the nodes.
-	WasWaiting    bool `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
+	WasWaiting bool `protobuf:"varint,1,opt,name=was_waiting,json=wasWaiting,proto3" json:"was_waiting,omitempty"`
+	// If not empty, the node has waived nothing. As NodeReport.resume_refusal.
+	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,6 +534,13 @@ func (x *WaiveWitnessesResponse) GetWasWaiting() bool {
 	return false
 }
 
+func (x *WaiveWitnessesResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_lagbound_peer_v1_confirmation_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
@@ -566,10 +575,11 @@ const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
 	"\x16ReadLearnerLogResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\"-\n" +
 	"\x15WaiveWitnessesRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\"9\n" +
+	"\x05nodes\x18\x01 \x03(\x06R\x05nodes\"S\n" +
 	"\x16WaiveWitnessesResponse\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
-	"wasWaiting2\x9c\x03\n" +
+	"wasWaiting\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal2\x9c\x03\n" +
 	"\fConfirmation\x12W\n" +
 	"\n" +
 	"StoreEpoch\x12#.lagbound.peer.v1.StoreEpochRequest\x1a$.lagbound.peer.v1.StoreEpochResponse\x12i\n" +
