@@ -20,8 +20,19 @@ type Limits struct {
 	UsedKeywordBytes, RowBytes int64
 }
 
-// ComputeLimits returns limits that leave withheldBytes of the budget unused.
+// ComputeLimits returns limits that leave withheldBytes of the budget unused, and the memory that a rebuild needs.
 func (m *Model) ComputeLimits(withheldBytes int64) Limits {
+	var rebuildBytes int64
+	for i := range m.Footprints {
+		rebuildBytes += m.Footprints[i].RebuildBytes
+	}
+	limits := m.computePresentLimits(withheldBytes + rebuildBytes)
+	limits.UsedKeywordBytes += rebuildBytes
+	return limits
+}
+
+// computePresentLimits is ComputeLimits for the present size of the values.
+func (m *Model) computePresentLimits(withheldBytes int64) Limits {
 	_, freeBytes := m.sumValueBytes()
 	reserveBytes := ComputeValueReserveBytes(m.BudgetBytes)
 	limits := Limits{
@@ -42,10 +53,11 @@ func (m *Model) ComputeLimits(withheldBytes int64) Limits {
 }
 
 // ComputeRestoreLimits returns higher limits than ComputeLimits, so that the backup of a full node fits on a node of
-// the same size. They reserve no memory for caches. A restore creates no tombstones, so it may also use the size of
-// the value reserve, or restoreLoanPercent of the budget, of their memory, up to half of it.
+// the same size. They reserve no memory for caches, and none for a rebuild, because a backup is in key order.
+// A restore creates no tombstones, so it may also use the size of the value reserve, or restoreLoanPercent of the
+// budget, of their memory, up to half of it.
 func (m *Model) ComputeRestoreLimits() Limits {
-	limits := m.ComputeLimits(0)
+	limits := m.computePresentLimits(0)
 	count := max(m.RowCount, limits.RecordCapacity)
 	slackBytes := m.estimateCompactBytes(count) - m.sumArrayBytes(count, count)
 	loanBytes := min(max(limits.KeywordReserveBytes, m.BudgetBytes*restoreLoanPercent/100), slackBytes/2)

@@ -26,7 +26,10 @@ type Footprint struct {
 	// ValueBytes are charged for values. FreeValueBytes of those are available to new ones, and LiveValueBytes is the
 	// part that grows in proportion to the records.
 	ValueBytes, FreeValueBytes, LiveValueBytes int64
-	Cache                                      Cache
+	// RebuildBytes is what the values would take beyond their present size, had they arrived in another order. The
+	// limits of writes set it aside, so that a rebuild, a snapshot and a restore of the accepted records fit.
+	RebuildBytes int64
+	Cache        Cache
 }
 
 // Cache describes data that only speeds up reads, and that a structure can drop and compute again.

@@ -98,6 +98,14 @@ func (a *Array[T]) Shrink(length int) {
 	a.endBytes = size
 }
 
+// DiscardSuffix returns the whole pages above the first length elements to the system. They stay charged.
+func (a *Array[T]) DiscardSuffix(length int) {
+	var element T
+	if start := roundUp(int64(length)*int64(unsafe.Sizeof(element)), int64(unix.Getpagesize())); start < a.endBytes {
+		discardPages(a.aligned[start:a.endBytes])
+	}
+}
+
 // DiscardPrefix is Shrink for the whole pages of the first length elements, which must never be written again.
 // Grow no longer charges them.
 func (a *Array[T]) DiscardPrefix(length int) {

@@ -26,6 +26,8 @@ type Subject struct {
 	// GenerateValue returns a valid part that is not empty. Results should sometimes repeat. The component must
 	// distinguish most of those that differ.
 	GenerateValue func(*rand.Rand) []byte
+	// GenerateLargeValue, unless it is nil, returns a part that takes much memory and has little in common with others.
+	GenerateLargeValue func(*rand.Rand) []byte
 	// CheckReads reads the rows of scope through the component, and requires the answers that follow from expected,
 	// which holds the part of each such row that has one. The writer may change other rows meanwhile.
 	CheckReads func(t *testing.T, c component.Component, scope rowtable.Scope, expected map[record.Key][]byte)
@@ -46,6 +48,7 @@ func Run(t *testing.T, subject Subject) {
 		"Compaction":           checkCompaction,
 		"Footprint":            checkFootprint,
 		"Capacity":             checkCapacity,
+		"Rebuild":              checkRebuild,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

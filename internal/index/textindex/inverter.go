@@ -49,12 +49,13 @@ func (v *inverter) buildSegment(x *Index) (*segment, error) {
 		DocumentCount: len(v.postingCounts), ListCount: v.batch.GetTermCount(), PostingCount: len(v.batch.GetPostings()),
 	}
 	v.termIDs = resizeSlice(v.termIDs, shape.ListCount)
-	if err := x.dictionary.AcquireTerms(v.batch.GetTerm, v.termIDs); err != nil {
+	v.countPostings()
+	if err := x.dictionary.AcquireCountedTerms(v.batch.GetTerm, v.termIDs, v.listEnds); err != nil {
 		return nil, err
 	}
 	builder, err := postings.NewBuilder(x.pool, shape)
 	if err != nil {
-		x.dictionary.ReleaseIDs(v.termIDs)
+		x.dictionary.ReleaseIDs(v.termIDs, v.listEnds)
 		return nil, err
 	}
 	v.sortTerms()
@@ -76,14 +77,19 @@ func (v *inverter) sortTerms() {
 	slices.Sort(v.sortedTerms)
 }
 
-// distributePostings is a counting sort of the postings into the order of sortedTerms.
-func (v *inverter) distributePostings() {
-	remaining := v.batch.GetPostings()
-	cursors := resizeSlice(v.listEnds, len(v.termIDs))
-	clear(cursors)
-	for _, posting := range remaining {
-		cursors[posting.TermIndex]++
+// countPostings stores the length of each list in listEnds.
+func (v *inverter) countPostings() {
+	counts := resizeSlice(v.listEnds, len(v.termIDs))
+	clear(counts)
+	for _, posting := range v.batch.GetPostings() {
+		counts[posting.TermIndex]++
 	}
+	v.listEnds = counts
+}
+
+// distributePostings follows countPostings. It is a counting sort of the postings into the order of sortedTerms.
+func (v *inverter) distributePostings() {
+	remaining, cursors := v.batch.GetPostings(), v.listEnds
 	var start uint32
 	for _, term := range v.sortedTerms {
 		cursors[uint32(term)], start = start, start+cursors[uint32(term)]

@@ -12,7 +12,7 @@ import (
 // maxSegments is half the slots that a rowEntry can name, so that concurrent batches and a merge cannot exceed them.
 const maxSegments = math.MaxUint16 / 2
 
-// segment adds the index's bookkeeping to a postings.Segment. It holds a reference to each of its terms.
+// segment adds the index's bookkeeping to a postings.Segment. Each posting holds a reference to its term.
 type segment struct {
 	*postings.Segment
 	// referenceCount counts the segment's builder, Index.segments, and each reader of its lists without the lock.
@@ -33,7 +33,7 @@ type segment struct {
 	livePostingCount int
 }
 
-// wrapSegment takes over one reference to each term of lists.
+// wrapSegment takes over the references of the postings of lists.
 func (x *Index) wrapSegment(lists *postings.Segment, postingCount int) *segment {
 	wrapped := &segment{Segment: lists, postingCount: postingCount}
 	wrapped.referenceCount.Store(1)
@@ -50,15 +50,18 @@ func (x *Index) releaseSegment(released *segment) {
 	}
 }
 
-func visitTermIDs(lists *postings.Segment, visit func(ids []uint32)) {
-	ids := make([]uint32, 0, 256)
+// visitTermIDs passes the terms of lists and their numbers of postings, in chunks.
+func visitTermIDs(lists *postings.Segment, visit func(ids, counts []uint32)) {
+	const chunkLength = 256
+	ids, counts := make([]uint32, 0, chunkLength), make([]uint32, 0, chunkLength)
 	for entry := range lists.IterateEntries() {
-		if ids = append(ids, entry.GetTermID()); len(ids) == cap(ids) {
-			visit(ids)
-			ids = ids[:0]
+		ids, counts = append(ids, entry.GetTermID()), append(counts, uint32(lists.GetPostingCount(entry)))
+		if len(ids) == chunkLength {
+			visit(ids, counts)
+			ids, counts = ids[:0], counts[:0]
 		}
 	}
-	visit(ids)
+	visit(ids, counts)
 }
 
 // appendSegment makes added the newest segment.

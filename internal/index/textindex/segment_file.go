@@ -120,13 +120,13 @@ func (x *loader) loadTrailer(trailer []byte, name string, lists *postings.Segmen
 	}
 	// The terms are decoded in chunks, because a slice header for each would be larger than the file's trailer.
 	var terms [][]byte
-	visitTermIDs(lists, func(ids []uint32) {
+	visitTermIDs(lists, func(ids, counts []uint32) {
 		terms = terms[:0]
 		for range ids {
 			terms = append(terms, decoder.ReadBytes())
 		}
 		if err == nil && decoder.Err() == nil {
-			err = x.terms.AddTerms(terms, ids)
+			err = x.terms.AddTerms(terms, ids, counts)
 		}
 	})
 	if err == nil {

@@ -107,6 +107,9 @@ func (s *Segment) getListLength(entry *Entry) int {
 	return int(binary.LittleEndian.Uint16(s.lists[entry.getOffset():]))
 }
 
+// GetPostingCount returns the length of a list, including its deleted documents.
+func (s *Segment) GetPostingCount(entry *Entry) int { return s.getListLength(entry) }
+
 func (s *Segment) decodeList(entry *Entry) (decoded list) {
 	if entry.high == singletonFlag {
 		decoded.impacts, decoded.documents = unsafe.Slice(&entry.maxImpact, 1), unsafe.Slice(&entry.low, 1)

@@ -73,13 +73,18 @@ type region struct {
 	chargedBytes int64
 }
 
-// estimateRegionBytes charges a small region only for the pages that it can touch, because most batches are small.
-func estimateRegionBytes(size int) int64 {
+// getRegionUnitBytes charges a small region only for the pages that it can touch, because most batches are small.
+func getRegionUnitBytes(size int) int {
 	const maxSmallBytes = 1 << 20
-	if pageBytes := os.Getpagesize(); size <= maxSmallBytes {
-		return int64((size + pageBytes - 1) / pageBytes * pageBytes)
+	if size <= maxSmallBytes {
+		return os.Getpagesize()
 	}
-	return memory.EstimateArrayBytes(int64(size))
+	return int(memory.EstimateArrayBytes(1))
+}
+
+func estimateRegionBytes(size int) int64 {
+	unitBytes := getRegionUnitBytes(size)
+	return int64((size + unitBytes - 1) / unitBytes * unitBytes)
 }
 
 func (p *Pool) mapRegion(size int, mayUseSpare bool) (*region, error) {
@@ -96,8 +101,10 @@ func (p *Pool) mapRegion(size int, mayUseSpare bool) (*region, error) {
 }
 
 func (r *region) shrinkTo(size int) {
+	keptBytes := estimateRegionBytes(size)
 	r.array.Shrink(size)
-	releasedBytes := max(0, r.chargedBytes-r.array.ChargedBytes())
+	r.array.DiscardSuffix(int(keptBytes))
+	releasedBytes := r.chargedBytes - keptBytes
 	r.chargedBytes -= releasedBytes
 	r.pool.releaseBytes(releasedBytes)
 }

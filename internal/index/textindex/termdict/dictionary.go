@@ -1,7 +1,7 @@
 // Package termdict is the text index's mutable, ordered map between terms and their IDs.
 //
 // It is a B+ tree of two levels: off-heap pages of terms, and a directory of those pages on the Go heap, which takes
-// 0.4% of their size. Each posting list holds a reference to its term. A term keeps its ID until its last reference is
+// 0.4% of their size. Each posting holds a reference to its term. A term keeps its ID until its last reference is
 // released, and its memory is then reclaimed at once.
 package termdict
 
@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"math"
 	"sync"
+	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -36,6 +37,9 @@ type Dictionary struct {
 	ids       memory.Allocator
 	cache     idCache
 	termCount int
+	// entryBytes sums getEntryBytes over the terms.
+	entryBytes int64
+	histogram  Histogram
 	// loadedSum keeps the compiler from removing loads that only fill the CPU cache.
 	loadedSum uint32
 	// suspendedTermCount counts the terms that have suspensionReference.
@@ -70,6 +74,14 @@ func (d *Dictionary) GetStats() (termCount int, chargedBytes int64) {
 	return d.termCount, d.pages.ChargedBytes() + d.terms.ChargedBytes()
 }
 
+// EstimateRebuiltBytes returns the bytes of a dictionary that receives the present terms in a random order.
+func (d *Dictionary) EstimateRebuiltBytes() int64 {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return memory.EstimateArrayBytes(d.entryBytes*pageBytes/minMeanPageBytes) +
+		memory.EstimateArrayBytes(int64(d.termCount)*int64(unsafe.Sizeof(termState{})))
+}
+
 // GetIDLimit returns a number above every present ID.
 func (d *Dictionary) GetIDLimit() int {
 	d.mutex.RLock()
@@ -95,8 +107,16 @@ func (d *Dictionary) runLocked(count int, load func(start, end int), step func(i
 	return doneCount, err
 }
 
-// changeStates calls change for each of ids.
-func (d *Dictionary) changeStates(ids []uint32, change func(id uint32)) {
+// getCount returns an element of counts, or 1 if counts is nil.
+func getCount(counts []uint32, index int) uint32 {
+	if counts == nil {
+		return 1
+	}
+	return counts[index]
+}
+
+// changeStates calls change for each of ids, with its element of counts.
+func (d *Dictionary) changeStates(ids, counts []uint32, change func(id, count uint32)) {
 	loadStates := func(start, end int) {
 		var sum uint32
 		for _, id := range ids[start:end] {
@@ -105,7 +125,7 @@ func (d *Dictionary) changeStates(ids []uint32, change func(id uint32)) {
 		d.loadedSum = sum
 	}
 	_, _ = d.runLocked(len(ids), loadStates, func(i int) error {
-		change(ids[i])
+		change(ids[i], getCount(counts, i))
 		return nil
 	})
 }
@@ -113,6 +133,12 @@ func (d *Dictionary) changeStates(ids []uint32, change func(id uint32)) {
 // AcquireTerms takes a reference to getTerm(i) for each element of ids, and stores its ID there. It adds the absent
 // terms. After memory.ErrExhausted it has taken none.
 func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) error {
+	return d.AcquireCountedTerms(getTerm, ids, nil)
+}
+
+// AcquireCountedTerms is AcquireTerms with the number of references to each term. In this and the following methods,
+// a nil counts stands for one reference to each.
+func (d *Dictionary) AcquireCountedTerms(getTerm func(index int) []byte, ids, counts []uint32) error {
 	var entries [termsPerLock]*cacheEntry
 	var keys [termsPerLock]cacheKey
 	loadEntries := func(start, end int) {
@@ -126,25 +152,25 @@ func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) 
 		d.loadedSum = sum
 	}
 	acquiredCount, err := d.runLocked(len(ids), loadEntries, func(i int) (err error) {
-		ids[i], err = d.acquireTerm(getTerm(i), entries[i%termsPerLock], keys[i%termsPerLock])
+		if ids[i], err = d.findOrAddTerm(getTerm(i), entries[i%termsPerLock], keys[i%termsPerLock]); err == nil {
+			d.addReferences(&d.terms.Items[ids[i]], getCount(counts, i))
+		}
 		return err
 	})
 	if err != nil {
-		d.ReleaseIDs(ids[:acquiredCount])
+		d.ReleaseIDs(ids[:acquiredCount], counts)
 	}
 	return err
 }
 
-func (d *Dictionary) acquireTerm(term []byte, cached *cacheEntry, key cacheKey) (id uint32, err error) {
+func (d *Dictionary) findOrAddTerm(term []byte, cached *cacheEntry, key cacheKey) (id uint32, err error) {
 	if cached.key == key && key != (cacheKey{}) {
-		d.terms.Items[cached.id].referenceCount++
 		return cached.id, nil
 	}
 	at, isPresent := d.findPosition(term)
 	if isPresent {
 		id = d.getID(at)
 		*cached = cacheEntry{key, id}
-		d.terms.Items[id].referenceCount++
 		return id, nil
 	}
 	id = d.ids.Allocate()
@@ -152,18 +178,21 @@ func (d *Dictionary) acquireTerm(term []byte, cached *cacheEntry, key cacheKey) 
 		d.freeID(id)
 		return 0, err
 	}
-	d.terms.Items[id].referenceCount = 1
 	return id, nil
 }
 
-// RetainIDs takes another reference to each of the terms.
-func (d *Dictionary) RetainIDs(ids []uint32) {
-	d.changeStates(ids, func(id uint32) { d.getState(id).referenceCount++ })
+func (d *Dictionary) addReferences(state *termState, count uint32) {
+	d.setReferenceCount(state, state.referenceCount+count)
 }
 
-// ReleaseIDs drops a reference to each of the terms, and removes those that have no other. It needs no memory.
-func (d *Dictionary) ReleaseIDs(ids []uint32) {
-	d.changeStates(ids, func(id uint32) { d.releaseReference(id, 1) })
+// RetainIDs takes further references to each of the terms.
+func (d *Dictionary) RetainIDs(ids, counts []uint32) {
+	d.changeStates(ids, counts, func(id, count uint32) { d.addReferences(d.getState(id), count) })
+}
+
+// ReleaseIDs drops references to each of the terms, and removes those that have no other. It needs no memory.
+func (d *Dictionary) ReleaseIDs(ids, counts []uint32) {
+	d.changeStates(ids, counts, d.releaseReference)
 }
 
 func (d *Dictionary) getState(id uint32) *termState {
@@ -176,7 +205,7 @@ func (d *Dictionary) getState(id uint32) *termState {
 
 func (d *Dictionary) releaseReference(id, reference uint32) {
 	state := d.getState(id)
-	switch state.referenceCount -= reference; {
+	switch d.setReferenceCount(state, state.referenceCount-reference); {
 	case state.referenceCount > 0:
 	case d.suspensionCount > 0:
 		state.referenceCount = suspensionReference

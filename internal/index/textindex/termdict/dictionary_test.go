@@ -66,7 +66,7 @@ func TestDictionaryFollowsAModel(t *testing.T) {
 			index := random.IntN(len(references))
 			term := references[index]
 			references[index], references = references[len(references)-1], references[:len(references)-1]
-			dictionary.ReleaseIDs([]uint32{ids[term]})
+			dictionary.ReleaseIDs([]uint32{ids[term]}, nil)
 			if referenceCounts[term]--; referenceCounts[term] == 0 {
 				delete(ids, term)
 			}
@@ -109,16 +109,16 @@ func TestExhaustedBudgetLeavesNoReference(t *testing.T) {
 		}
 	}
 	requireTerms(t, expected, dictionary)
-	dictionary.ReleaseIDs(slices.Sorted(maps.Values(expected)))
+	dictionary.ReleaseIDs(slices.Sorted(maps.Values(expected)), nil)
 	assert.Zero(t, budget.Used())
 }
 
 func TestSuspensionKeepsTermsAndIDs(t *testing.T) {
 	dictionary, _ := newTestDictionary(t, 1<<20)
 	ids, _ := acquireTerms(dictionary, "a", "b", "c")
-	dictionary.RetainIDs(ids[2:])
+	dictionary.RetainIDs(ids[2:], nil)
 	resume := dictionary.SuspendRemovals()
-	dictionary.ReleaseIDs(ids)
+	dictionary.ReleaseIDs(ids, nil)
 	_, _ = acquireTerms(dictionary, "d", "b")
 	resume()
 	_, _ = acquireTerms(dictionary, "e", "f")
@@ -144,10 +144,10 @@ func TestLoadKeepsIDs(t *testing.T) {
 		} else {
 			expected[term] = uint32(2 * len(expected))
 		}
-		require.NoError(t, loader.AddTerms([][]byte{[]byte(term)}, []uint32{expected[term]}))
+		require.NoError(t, loader.AddTerms([][]byte{[]byte(term)}, []uint32{expected[term]}, nil))
 	}
 	require.NoError(t, loader.Finish())
-	dictionary.ReleaseIDs(repeatedIDs)
+	dictionary.ReleaseIDs(repeatedIDs, nil)
 	_, _ = acquireTerms(dictionary, "x!", "y!")
 	expected["x!"], expected["y!"] = 1, 3
 	requireTerms(t, expected, dictionary)
@@ -155,8 +155,8 @@ func TestLoadKeepsIDs(t *testing.T) {
 
 func TestLoadRefusesInvalidIDs(t *testing.T) {
 	loader, _ := newTestLoader(t)
-	require.ErrorIs(t, loader.AddTerms([][]byte{{'a'}}, []uint32{1 << 30}), memory.ErrExhausted)
-	require.NoError(t, loader.AddTerms([][]byte{{'b'}, {'b'}}, []uint32{1, 2}))
+	require.ErrorIs(t, loader.AddTerms([][]byte{{'a'}}, []uint32{1 << 30}, nil), memory.ErrExhausted)
+	require.NoError(t, loader.AddTerms([][]byte{{'b'}, {'b'}}, []uint32{1, 2}, nil))
 	require.ErrorIs(t, loader.Finish(), safefile.ErrMixedFiles)
 }
 
@@ -182,7 +182,7 @@ func TestVisitSeesEveryUnchangedTermDuringWrites(t *testing.T) {
 				isTemporary := func(term string) bool { return !strings.HasSuffix(term, "!") }
 				visited := slices.DeleteFunc(listTerms(dictionary, ""), isTemporary)
 				assert.Equal(t, unchanged, visited)
-				dictionary.ReleaseIDs(ids)
+				dictionary.ReleaseIDs(ids, nil)
 			}
 		})
 	}

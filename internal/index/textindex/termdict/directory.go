@@ -11,6 +11,8 @@ const (
 	maxNeighborBytes = pageCapacity * 7 / 8
 	// Three adjacent pages become two once they use at most maxJoinedBytes for each of those two.
 	maxJoinedBytes = pageCapacity * 3 / 4
+	// Inserts in a random order leave a mean of at least minMeanPageBytes in the pages. Ascending ones leave more.
+	minMeanPageBytes = pageCapacity * 3 / 4
 )
 
 // pageReference is an element of the directory, which lists the pages in the order of their terms. None is empty.
@@ -69,6 +71,7 @@ func (d *Dictionary) insertTerm(at position, term []byte, id uint32) error {
 	d.terms.Items[id].pageNumber = d.directory[at.pageIndex].number
 	d.updatePrefix(at.pageIndex)
 	d.termCount++
+	d.entryBytes += int64(getEntryBytes(term))
 	return nil
 }
 
@@ -133,6 +136,7 @@ func (d *Dictionary) removeTerm(id uint32) {
 	if cached, key := d.cache.locateEntry(current.getTerm(entryIndex)); cached.key == key {
 		*cached = cacheEntry{}
 	}
+	d.entryBytes -= int64(getEntryBytes(current.getTerm(entryIndex)))
 	current.removeEntries(entryIndex, entryIndex+1)
 	d.updatePrefix(pageIndex)
 	d.termCount--

@@ -53,9 +53,9 @@ func (l *Loader) Close() {
 	l.texts.Close()
 }
 
-// AddTerms takes a reference to each of the distinct terms, which has the ID at the same index.
+// AddTerms takes references to each of the distinct terms, which has the ID and the count at the same index.
 // It is safe for concurrent use.
-func (l *Loader) AddTerms(terms [][]byte, ids []uint32) error {
+func (l *Loader) AddTerms(terms [][]byte, ids, counts []uint32) error {
 	d := l.dictionary
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -67,11 +67,11 @@ func (l *Loader) AddTerms(terms [][]byte, ids []uint32) error {
 		return err
 	}
 	d.ids.Extend(max(0, idLimit-d.ids.GetLimit()))
-	for _, id := range ids {
-		d.terms.Items[id].referenceCount++
+	for i, id := range ids {
+		d.addReferences(&d.terms.Items[id], getCount(counts, i))
 	}
 	for i, id := range ids {
-		if d.terms.Items[id].referenceCount == 1 {
+		if d.terms.Items[id].referenceCount == getCount(counts, i) {
 			if err := l.appendTerm(terms[i], id); err != nil {
 				return err
 			}
@@ -156,5 +156,6 @@ func (d *Dictionary) appendLastTerm(term []byte, id uint32) error {
 	last.insertEntry(last.getCount(), term, id)
 	d.terms.Items[id].pageNumber = d.directory[pageIndex].number
 	d.termCount++
+	d.entryBytes += int64(getEntryBytes(term))
 	return nil
 }

@@ -49,6 +49,14 @@ func generatePart(random *rand.Rand) []byte {
 	return part
 }
 
+func generateDescription(random *rand.Rand) []byte {
+	var text []byte
+	for range 100 {
+		text = fmt.Append(text, random.IntN(100_000), " ")
+	}
+	return record.Fields{}.Append(descriptionField, record.NewKeyword(string(text)))
+}
+
 func generateQuery(random *rand.Rand) textquery.Query {
 	query := textquery.Query{RequiresAll: random.IntN(2) == 0}
 	for range 1 + random.IntN(3) {
@@ -131,7 +139,7 @@ func requireFilteredRows(
 func TestComponent(t *testing.T) {
 	kind := newKind(t)
 	componenttest.Run(t, componenttest.Subject{
-		Kind: kind, GenerateValue: generatePart,
+		Kind: kind, GenerateValue: generatePart, GenerateLargeValue: generateDescription,
 		CheckReads: func(t *testing.T, c component.Component, scope rowtable.Scope, parts map[record.Key][]byte) {
 			random := rand.New(rand.NewPCG(uint64(len(parts)), 1))
 			for _, limit := range []int{3, 100} {

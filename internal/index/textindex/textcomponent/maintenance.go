@@ -64,14 +64,14 @@ func (c *Component) GetStats(*capacity.Model) component.Stats {
 	return result
 }
 
-// valueSizes divides the memory of the segments and the dictionary.
-type valueSizes struct{ liveBytes, garbageBytes int64 }
+// valueSizes divides the memory of the segments and the dictionary. rebuiltBytes is liveBytes after a rebuild.
+type valueSizes struct{ liveBytes, garbageBytes, rebuiltBytes int64 }
 
 func (c *Component) measureValues() valueSizes {
 	stats := c.index.GetStats()
 	totalBytes := stats.SegmentBytes + stats.DictionaryBytes
 	garbageBytes := int64(float64(totalBytes) * stats.GetGarbagePercent() / 100)
-	return valueSizes{totalBytes - garbageBytes, garbageBytes}
+	return valueSizes{totalBytes - garbageBytes, garbageBytes, c.index.EstimateRebuiltBytes(c.environment.Budget.Limit(), 1)}
 }
 
 // computeFootprint sets aside the memory of the garbage that edits may still add before any of it is reclaimed.
@@ -82,6 +82,7 @@ func (v valueSizes) computeFootprint(budgetBytes int64, fieldCount int) capacity
 			return textindex.EstimateFixedBytes(budgetBytes, rowLimit, fieldCount) + max(0, -excessBytes)
 		},
 		ValueBytes: v.liveBytes + v.garbageBytes, FreeValueBytes: max(0, excessBytes), LiveValueBytes: v.liveBytes,
+		RebuildBytes: max(0, v.rebuiltBytes-v.liveBytes) * 100 / (100 - textindex.MaxGarbagePercent),
 	}
 }
 
@@ -92,6 +93,7 @@ func (c *Component) GetFootprint() capacity.Footprint {
 
 // EstimateFootprint implements component.Structure.
 func (c *Component) EstimateFootprint(peer component.Peer) capacity.Footprint {
-	scaled := valueSizes{liveBytes: int64(float64(c.measureValues().liveBytes) * peer.RowRatio)}
+	// The peer indexes a snapshot or a backup in key order.
+	scaled := valueSizes{liveBytes: c.index.EstimateRebuiltBytes(peer.Budget.Limit(), peer.RowRatio)}
 	return scaled.computeFootprint(peer.Budget.Limit(), len(c.kind.Fields))
 }
