@@ -15,12 +15,12 @@ import (
 // checkRebuild fills an index up to its limits in an order that favors it: consecutive records share their parts, and
 // their fields ascend. In key order, which a rebuild, a snapshot and a backup have, the records must fit the same budget.
 func checkRebuild(t *testing.T, subject Subject) {
-	const budgetBytes, batchSize, seed = 10 << 20, 100, 13
+	const budgetBytes, batchSize, seed = 12 << 20, 20, 13
 	generateValue := subject.GenerateLargeValue
 	if generateValue == nil {
 		generateValue = subject.GenerateValue
 	}
-	for _, groupLength := range []int{1, 20} {
+	for _, groupLength := range []int{20, 1} {
 		f := newFixture(t, subject, seed, budgetBytes)
 		stats := f.index.GetStats()
 		for ; stats.RowCount+batchSize <= stats.RecordCapacity && !stats.AreKeywordsFull(); stats = f.index.GetStats() {

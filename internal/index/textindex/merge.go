@@ -69,6 +69,7 @@ func (x *Index) beginMerge(maxGarbagePercent int) error {
 func (x *Index) finishMerge() error {
 	finished := x.merge
 	x.merge = nil
+	defer x.pool.EndMerge()
 	lists := finished.merger.Finish()
 	visitTermIDs(lists, x.dictionary.RetainIDs)
 	merged := x.wrapSegment(lists, finished.postingCount)

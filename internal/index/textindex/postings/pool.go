@@ -14,6 +14,8 @@ type Pool struct {
 
 	mutex                                sync.Mutex
 	spareBytes, usedBytes, reservedBytes int64
+	// merged is the result of the merge in progress, or nil. It is in usedBytes, and occupies the spare bytes.
+	merged *region
 }
 
 // NewPool reserves spareBytes from budget, or returns memory.ErrExhausted.
@@ -24,11 +26,25 @@ func NewPool(budget *memory.Budget, spareBytes int64) (*Pool, error) {
 	return &Pool{budget: budget, spareBytes: spareBytes, reservedBytes: spareBytes}, nil
 }
 
-// GetUsedBytes returns the size of the segments, including those that are being built.
+// GetUsedBytes returns the size of the segments, including those that are being built, apart from the spare bytes.
 func (p *Pool) GetUsedBytes() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.usedBytes
+	return p.usedBytes - p.getMergedBytes()
+}
+
+func (p *Pool) getMergedBytes() int64 {
+	if p.merged == nil {
+		return 0
+	}
+	return min(p.merged.chargedBytes, p.spareBytes)
+}
+
+// EndMerge follows the release of a merge's sources, whose memory replaces the spare bytes that its result took.
+func (p *Pool) EndMerge() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.merged = nil
 }
 
 // Close releases the spare bytes. Each segment releases its own.
@@ -36,15 +52,15 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.spareBytes = 0
 	p.mutex.Unlock()
-	p.releaseBytes(0)
+	p.shrinkRegion(&region{}, 0)
 }
 
-func (p *Pool) reserveBytes(size int64, mayUseSpare bool) error {
+func (p *Pool) reserveRegion(added *region, mayUseSpare bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	missingBytes := p.usedBytes + size - p.reservedBytes
+	missingBytes := p.usedBytes + added.chargedBytes - p.reservedBytes
 	if !mayUseSpare {
-		missingBytes += p.spareBytes
+		missingBytes += p.spareBytes - p.getMergedBytes()
 	}
 	if missingBytes > 0 {
 		if err := p.budget.TryReserve(missingBytes); err != nil {
@@ -52,14 +68,16 @@ func (p *Pool) reserveBytes(size int64, mayUseSpare bool) error {
 		}
 		p.reservedBytes += missingBytes
 	}
-	p.usedBytes += size
+	if p.usedBytes += added.chargedBytes; mayUseSpare {
+		p.merged = added
+	}
 	return nil
 }
 
-func (p *Pool) releaseBytes(size int64) {
+func (p *Pool) shrinkRegion(shrunk *region, keptBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.usedBytes -= size
+	p.usedBytes, shrunk.chargedBytes = p.usedBytes-shrunk.chargedBytes+keptBytes, keptBytes
 	if excessBytes := p.reservedBytes - p.usedBytes - p.spareBytes; excessBytes > 0 {
 		p.budget.Release(excessBytes)
 		p.reservedBytes -= excessBytes
@@ -88,28 +106,26 @@ func estimateRegionBytes(size int) int64 {
 }
 
 func (p *Pool) mapRegion(size int, mayUseSpare bool) (*region, error) {
-	chargedBytes := estimateRegionBytes(size)
-	if err := p.reserveBytes(chargedBytes, mayUseSpare); err != nil {
-		return nil, err
-	}
-	array, err := memory.NewScratchArray[byte](size)
+	mapped := &region{pool: p, chargedBytes: estimateRegionBytes(size)}
+	err := p.reserveRegion(mapped, mayUseSpare)
 	if err != nil {
-		p.releaseBytes(chargedBytes)
 		return nil, err
 	}
-	return &region{p, array, chargedBytes}, nil
+	if mapped.array, err = memory.NewScratchArray[byte](size); err != nil {
+		p.shrinkRegion(mapped, 0)
+		return nil, err
+	}
+	return mapped, nil
 }
 
 func (r *region) shrinkTo(size int) {
 	keptBytes := estimateRegionBytes(size)
 	r.array.Shrink(size)
 	r.array.DiscardSuffix(int(keptBytes))
-	releasedBytes := r.chargedBytes - keptBytes
-	r.chargedBytes -= releasedBytes
-	r.pool.releaseBytes(releasedBytes)
+	r.pool.shrinkRegion(r, keptBytes)
 }
 
 func (r *region) close() {
 	r.array.Close()
-	r.pool.releaseBytes(r.chargedBytes)
+	r.pool.shrinkRegion(r, 0)
 }

@@ -52,7 +52,7 @@ func generatePart(random *rand.Rand) []byte {
 func generateDescription(random *rand.Rand) []byte {
 	var text []byte
 	for range 100 {
-		text = fmt.Append(text, random.IntN(100_000), " ")
+		text = fmt.Append(text, random.IntN(20_000), " ")
 	}
 	return record.Fields{}.Append(descriptionField, record.NewKeyword(string(text)))
 }
