@@ -22,13 +22,10 @@ func (c *Client) ReadBackup(
 	// Another endpoint may be cut off from the snapshot's node, and would report the snapshot as lost.
 	policy := callPolicy{isLongRunning: true}
 	policy.findEndpoint = func(*router) *endpoint { return c.backupEndpoints.findEndpoint(request.GetCursor()) }
-	response, target, err := callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, request)
-	// A node of release 0.5.0 refuses RecordFormat, so it is sent only on demand.
-	if GetReason(err) == lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED {
-		request = proto.CloneOf(request)
-		request.RecordFormat = lagboundv1.RecordFormat
-		response, target, err = callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, request)
-	}
+	declared := &lagboundv1.ReadBackupRequest{}
+	proto.Merge(declared, request)
+	declared.RecordFormat = lagboundv1.RecordFormat
+	response, target, err := callEndpoints(ctx, c, policy, lagboundv1.LagboundClient.ReadBackup, declared)
 	if err == nil {
 		c.backupEndpoints.addCursor(response.GetNextCursor(), target)
 	}

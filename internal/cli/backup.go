@@ -13,7 +13,7 @@ import (
 type backupFlags struct {
 	S3Endpoint           string `name:"s3-endpoint" env:"LAGBOUND_S3_ENDPOINT,AWS_ENDPOINT_URL_S3,AWS_ENDPOINT_URL" placeholder:"URL" help:"URL of an S3-compatible service (default: Amazon S3)."`
 	S3Region             string `name:"s3-region" env:"LAGBOUND_S3_REGION,AWS_REGION" default:"us-east-1" help:"The bucket's region."`
-	S3CredentialsCommand string `name:"s3-credentials-command" placeholder:"COMMAND" help:"Prints credentials as an AWS credential_process does, and is run again when they expire."`
+	S3CredentialsCommand string `name:"s3-credentials-command" env:"LAGBOUND_S3_CREDENTIALS_COMMAND" placeholder:"COMMAND" help:"Prints credentials as an AWS credential_process does, and is run again when they expire."`
 	Concurrency          int    `default:"4" help:"Shards or parts in progress at once."`
 	clientFlags
 }

@@ -114,6 +114,9 @@ func (c *changesCommand) printChanges(
 		if len(page.GetMissingShards()) > 0 {
 			fmt.Fprintf(streams.stderr, "Some changes are delayed: %s.\n", describeMissingShards(page))
 		}
+		for _, change := range page.GetChanges() {
+			removeUnreadEmbeddings(request.WithEmbedding && change.GetEmbeddingChanged(), change.GetRecord())
+		}
 		if _, err := streams.stdout.Write(c.formatChanges(page.GetChanges())); err != nil {
 			return err
 		}
@@ -209,7 +212,7 @@ func formatChangedContent(changed *lagboundv1.Record) string {
 	for _, name := range slices.Sorted(maps.Keys(changed.GetFields())) {
 		fmt.Fprintf(&text, " %s=%s", name, formatValue(changed.GetFields()[name]))
 	}
-	if changed.HasEmbedding() {
+	if len(changed.GetEmbedding()) > 0 {
 		text.WriteString(" embedding " + formatEmbedding(changed.GetEmbedding()))
 	}
 	for _, name := range listEmbeddingNames(changed) {

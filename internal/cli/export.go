@@ -47,7 +47,7 @@ func (c *exportCommand) Run(ctx context.Context, streams *streams) (err error) {
 			return apierror.New(apierror.Unavailable,
 				"the export would be incomplete: backup %s is being restored; finish `lagbound restore` first", id)
 		}
-		config.Cluster, config.Schema = connection, schema
+		config.Cluster, config.Schema, config.Identity = connection, schema, c.newSchemaIdentity(connection, status)
 		if status.GetHasSourceVersions() {
 			config.Schema = rowformat.AddSourceVersionColumn(schema)
 		}
@@ -65,6 +65,7 @@ func (c *exportCommand) exportRecords(
 ) (err error) {
 	bar := newProgressBar(streams.stderr)
 	config.OnProgress = func(count int64) { bar.drawProgress(count, float64(count)/float64(max(totalCount, 1))) }
+	config.OnFirstPage = func(page *lagboundv1.QueryResponse) { streams.reportQualifications(page) }
 	var summary exportSummary
 	summaryOutput := streams.stdout
 	if c.File == standardStream {

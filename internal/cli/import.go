@@ -74,7 +74,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	return c.withCluster(ctx, func(connection *client.Client, schema *record.Schema, status clusterStatus) (err error) {
-		config.Cluster, config.Schema = connection, schema
+		config.Cluster, config.Schema, config.Identity = connection, schema, c.newSchemaIdentity(connection, status)
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
 			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns, TextPartitions: c.TextPartitions,

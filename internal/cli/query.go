@@ -33,6 +33,7 @@ func (c *queryCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	streams.reportQualifications(response)
+	removeUnreadEmbeddings(request.WithEmbedding, response.GetRecords()...)
 	return c.printResponse(streams, response, formatPage(response, request.Count))
 }
 

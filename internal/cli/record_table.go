@@ -14,6 +14,16 @@ type recordColumn struct {
 	formatCell func(*lagboundv1.Record) any
 }
 
+// removeUnreadEmbeddings removes the reserved value that the client puts into records that were read without their
+// embeddings. In any other record, that value is the stored one.
+func removeUnreadEmbeddings(withEmbedding bool, records ...*lagboundv1.Record) {
+	for _, record := range records {
+		if record != nil && !withEmbedding {
+			record.Embedding = nil
+		}
+	}
+}
+
 // selectColumns returns the columns for which at least one record has a value.
 func selectColumns(records []*lagboundv1.Record) []recordColumn {
 	fieldNames := map[string]bool{}
@@ -22,7 +32,7 @@ func selectColumns(records []*lagboundv1.Record) []recordColumn {
 		for name := range record.GetFields() {
 			fieldNames[name] = true
 		}
-		hasEmbedding = hasEmbedding || record.HasEmbedding()
+		hasEmbedding = hasEmbedding || len(record.GetEmbedding()) > 0
 		hasPayload = hasPayload || record.HasPayload()
 	}
 	columns := []recordColumn{{"ID", func(r *lagboundv1.Record) any { return r.GetId() }}}

@@ -140,12 +140,15 @@ func (c *restoreCommand) initializeCluster(ctx context.Context, streams *streams
 	return nil
 }
 
-// sendInit omits the backup's lag bound after a refusal, because that applies only to a new cluster.
+// sendInit omits the backup's lag bound and text settings after a refusal. The former applies only to a new cluster,
+// and BeginRestore gives the latter to an existing one.
 func (c *restoreCommand) sendInit(ctx context.Context, request *lagboundv1.InitRequest) (*lagboundv1.InitResponse, error) {
 	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
-	if client.GetCode(err) != client.InvalidArgument || c.LagBound != nil {
+	if client.GetCode(err) != client.InvalidArgument {
 		return response, err
 	}
-	request.LagBoundMs = 0
+	if request.Schema.Text, request.Schema.FieldOptions = nil, nil; c.LagBound == nil {
+		request.LagBoundMs = 0
+	}
 	return callCluster(ctx, &c.clientFlags, (*client.Client).Init, request)
 }

@@ -43,6 +43,7 @@ func (c *searchCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	streams.reportQualifications(response)
+	removeUnreadEmbeddings(request.WithEmbedding, response.GetRecords()...)
 	return c.printResponse(streams, response, formatPage(response, request.Count))
 }
 

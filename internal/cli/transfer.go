@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer"
@@ -53,6 +54,17 @@ func (f *transferFlags) withCluster(
 		return err
 	}
 	return run(connection, schema, status)
+}
+
+// newSchemaIdentity takes the status from which a transfer has its schema.
+func (f *transferFlags) newSchemaIdentity(connection *client.Client, status clusterStatus) transfer.SchemaIdentity {
+	return transfer.SchemaIdentity{
+		ClusterID: connection.GetClusterID(), Embeddings: status.GetEmbeddings(),
+		FetchEmbeddings: func(ctx context.Context) (*lagboundv1.BackupEmbeddings, error) {
+			current, err := f.fetchStatus(ctx, connection)
+			return current.GetEmbeddings(), err
+		},
+	}
 }
 
 // explainStop adds the next step to the error that ended a transfer.

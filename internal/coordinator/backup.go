@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -21,14 +22,25 @@ const (
 	snapshotPageMemory = 3*peerpb.SnapshotPageBytes + record.MaxBatchSize*recordOverheadBytes
 )
 
-// checkRecordFormat refuses a backup by a client that does not know all the types of schema.
-func checkRecordFormat(message *lagboundv1.ReadBackupRequest, schema *record.Schema) error {
-	if message.RecordFormat >= lagboundv1.RecordFormat || !schema.HasLogicalTypes() && schema.HasOnlyFixedEmbedding() {
+// checkRecordFormat refuses a backup by a client that does not know everything in state that a backup holds.
+func checkRecordFormat(message *lagboundv1.ReadBackupRequest, state *metadata.State) error {
+	var subject string
+	switch schema := state.Schema; {
+	case message.RecordFormat >= lagboundv1.RecordFormat:
+		return nil
+	case schema.HasLogicalTypes() || !schema.HasOnlyFixedEmbedding():
+		subject = "field types or embeddings"
+	case textschema.DescribeSettings(schema) != nil:
+		subject = "text settings"
+	case state.Expiry.Suspended:
+		subject = "a suspension of its expiry schedule"
+	default:
 		return nil
 	}
-	return apierror.New(apierror.InvalidArgument, "record_format is %d, expected %d, because the schema has field types "+
-		"or embeddings that a client before release 0.6.0 may drop from a backup; upgrade the client",
-		message.RecordFormat, lagboundv1.RecordFormat).WithReason(lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED)
+	return apierror.New(apierror.InvalidArgument, "record_format is %d, expected %d, because the cluster has %s "+
+		"that a client before release 0.6.0 may drop from a backup; upgrade the client",
+		message.RecordFormat, lagboundv1.RecordFormat, subject,
+	).WithReason(lagboundv1.ErrorReason_ERROR_REASON_RECORD_FORMAT_REQUIRED)
 }
 
 // ReadBackup opens a snapshot of one shard, or returns the next page of one.
@@ -43,8 +55,9 @@ func (c *Coordinator) ReadBackup(
 	if err := table.State.CheckReadable(); err != nil {
 		return nil, err
 	}
-	schema := c.cluster.GetState().Schema
-	if err := checkRecordFormat(message, schema); err != nil {
+	state := c.cluster.GetState()
+	schema := state.Schema
+	if err := checkRecordFormat(message, state); err != nil {
 		return nil, err
 	}
 	clusterID := table.State.ClusterID

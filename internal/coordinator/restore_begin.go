@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/purge"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
 
@@ -19,6 +20,7 @@ const livenessTimeout = 500 * time.Millisecond
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
 // restore of that backup is. It succeeds only once every node refuses reads and writes.
+// The cluster adopts the text settings that it lacks.
 // It completes a FinishRestore that was interrupted after its comparison.
 func (c *Coordinator) BeginRestore(
 	ctx context.Context, message *lagboundv1.BeginRestoreRequest,
@@ -91,6 +93,11 @@ func (c *Coordinator) BeginRestore(
 	if err := c.clearDeleteMarkers(ctx, restore); err != nil {
 		return nil, err
 	}
+	if message.Schema.GetText() != nil || len(message.Schema.GetFieldOptions()) > 0 {
+		if err := c.schemaChanges.AdoptTextSettings(ctx, message.Schema); err != nil {
+			return nil, err
+		}
+	}
 	return &lagboundv1.BeginRestoreResponse{}, nil
 }
 
@@ -124,12 +131,18 @@ func (c *Coordinator) reserveCluster(
 	if err := checkRestoredSchema(state.Schema, message.Schema); err != nil {
 		return err
 	}
+	missingSettings, err := textschema.ListMissingSettings(state.Schema, message.Schema)
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument,
+			"the backup's text settings do not apply: %v; remove the cluster's own, and set them again after the restore", err)
+	}
 	totals, err := c.readShardTotals(ctx)
 	isRepeated := state.Restore.BackupID == message.BackupId
 	switch {
 	case err != nil:
 		return err
-	case isRepeated && totals.MaxVersion == getVersionLimit(state.Restore) && totals.RecordCount >= state.Restore.RecordCount:
+	case isRepeated && totals.MaxVersion == getVersionLimit(state.Restore) && totals.RecordCount >= state.Restore.RecordCount &&
+		len(missingSettings) == 0:
 		return nil
 	case isRepeated && totals.RecordCount > 0:
 		return apierror.New(apierror.InvalidArgument,

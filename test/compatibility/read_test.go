@@ -139,7 +139,11 @@ func (n *testNode) checkContents(expected expectations) {
 	}
 	require.Equal(t, expected.ExpiryTime, n.getStatus().Expiry.GetDailyAt())
 	if expected.Schema != nil {
-		requireEqualMessage(t, expected.Schema, n.getStatus().Schema)
+		// The status of release 0.6.0 lacked the field options. Concatenated messages are merged.
+		options := encodeMessage(t, &lagboundv1.Schema{
+			FieldOptions: map[string]*lagboundv1.FieldOptions{"title": {Weight: new(3.0), MeanLength: new(4.0)}},
+		})
+		requireEqualMessage(t, slices.Concat(expected.Schema, options), n.getStatus().Schema)
 		n.checkTypedFields(records)
 	}
 	n.checkDeleteMarkers(expected)

@@ -107,3 +107,28 @@ def test_restore_reproduces_the_text_of_each_record(
         assert restored.finish_restore("b1", len(records)) == len(records)
         assert restored.begin_restore("b1", schema, max_version)
         assert read_snapshots(restored)[0] == records
+
+
+def test_backup_omits_embeddings_that_were_dropped_meanwhile(binary: str, tmp_path: Path) -> None:
+    payload = '{"embedding": [1.10], "embeddings": {"image": "}"}}'
+    with start_cluster(binary, tmp_path) as source, Client(source.http_addresses) as client:
+        for name in ("image", "title"):
+            client.add_embedding(name, dimensions=2)
+        client.put(
+            "a",
+            embedding=[1, 2, 3, 4],
+            embeddings={"image": [1, 2], "title": [3, 4]},
+            payload=orjson.Fragment(payload),
+        )
+        page = client.read_backup()
+        while not page.records:
+            cursor, first_hash = page.next_cursor, page.last_hash + 1
+            page = client.read_backup(cursor=cursor, first_hash=0 if cursor else first_hash)
+        assert page.omit_dropped_embeddings(page.embeddings) == page.records
+        for name in ("image", "default"):
+            client.drop_embedding(name)
+            client.add_embedding(name, dimensions=2)
+        [record] = page.omit_dropped_embeddings(client.read_backup().embeddings)
+        assert payload in record
+        assert orjson.loads(record) == orjson.loads(read_snapshots(client)[0][0])
+        assert orjson.loads(record)["embeddings"] == {"title": [3, 4]}

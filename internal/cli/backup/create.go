@@ -35,8 +35,6 @@ const (
 type writer struct {
 	config   Config
 	progress progress
-	// partPrefix is unique to the call.
-	partPrefix string
 	// partCount makes part names unique across attempts, so that a delayed write of a
 	// lost snapshot cannot replace a part of the next one.
 	partCount atomic.Int64
@@ -67,28 +65,32 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if w.checkpoint, err = newCheckpoint(config.Client.GetClusterID(), newManifest(status)); err != nil {
 		return nil, err
 	}
-	w.partPrefix = w.Manifest.BackupID
+	initialFieldCount := len(w.Manifest.Fields)
 	if config.Resumes {
 		if w.checkpoint, err = resumeCheckpoint(ctx, config.Storage, w.checkpoint); err != nil {
 			return nil, err
 		}
+		if err := w.discardUnreadableRanges(ctx, config); err != nil {
+			return nil, err
+		}
 		w.progress.add(int64(w.Manifest.RecordCount))
 	}
+	w.Manifest.adoptEmbeddings(status.GetEmbeddings())
 	if err := w.copyShards(ctx, routes.GetRoutes()); err != nil {
 		return nil, err
 	}
-	if !isConfirmed {
+	// The records do not show the options and the index of a field that was added meanwhile.
+	if !isConfirmed || len(w.Manifest.Fields) > initialFieldCount {
 		if err := w.confirmMetadata(ctx); err != nil {
 			return nil, err
 		}
 	}
 	slices.SortFunc(w.Manifest.Parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
-	w.Manifest.omitInitialEmbedding()
-	w.Manifest.FormatVersion, w.Manifest.FinishedAt = w.Manifest.selectFormatVersion(), time.Now().UTC()
+	w.Manifest.FormatVersion, w.Manifest.FinishedAt = formatVersion, time.Now().UTC()
 	if err := writeManifest(ctx, config.Storage, w.Manifest); err != nil {
 		return nil, err
 	}
-	config.Storage.DiscardObject(ctx, checkpointName)
+	discardCheckpoint(ctx, config.Storage)
 	return w.Manifest, nil
 }
 
@@ -128,7 +130,9 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 	switch {
 	case err == nil:
 		current := newManifest(status)
-		manifest.Fields, manifest.Text = current.Fields, current.Text
+		maps.Copy(manifest.Fields, current.Fields)
+		manifest.adoptEmbeddings(status.GetEmbeddings())
+		manifest.Text = current.Text
 		manifest.UnindexedFields, manifest.BuildingFields = current.UnindexedFields, current.BuildingFields
 		manifest.Expiry = current.Expiry
 	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
@@ -157,7 +161,7 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	for _, index := range status.GetIndexes() {
 		if index.GetState() == lagboundv1.IndexState_INDEX_STATE_DROPPED {
 			manifest.UnindexedFields = append(manifest.UnindexedFields, index.GetField())
-		} else if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING {
+		} else if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING && !index.GetRebuilding() {
 			manifest.BuildingFields = append(manifest.BuildingFields, index.GetField())
 		}
 	}
@@ -264,7 +268,7 @@ func (c *snapshotCopy) flushPart(ctx context.Context, lastRequest *lagboundv1.Re
 			_, _ = config.Client.ReadBackup(ctx, lastRequest) // The read of the next page reports a lost snapshot.
 		}
 	}()
-	name := fmt.Sprintf("%s-%016x-%06d.part", c.writer.partPrefix, c.keyRange.First, c.writer.partCount.Add(1)-1)
+	name := formatPartName(c.writer.Manifest.BackupID, c.keyRange.First, c.writer.partCount.Add(1)-1)
 	part, err := writePart(ctx, config.Storage, name, c.buffer.Bytes(), c.bufferedCount)
 	if err != nil {
 		return err

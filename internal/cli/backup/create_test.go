@@ -130,3 +130,31 @@ func TestFirstFieldMayBeAddedDuringABackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"tag": "keyword"}, manifest.Fields)
 }
+
+func TestTextIndexThatAnswersDuringARebuildIsBackedUpAsReady(t *testing.T) {
+	const building = lagboundv1.IndexState_INDEX_STATE_BUILDING
+	manifest := newManifest(&lagboundv1.StatusResponse{Indexes: []*lagboundv1.IndexStatus{
+		{Field: "title", State: building, Rebuilding: true}, {Field: "body", State: building},
+	}})
+	require.Equal(t, []string{"body"}, manifest.BuildingFields)
+}
+
+func TestFieldThatIsAddedDuringABackupKeepsItsOptions(t *testing.T) {
+	service := &growingService{}
+	service.onPage, service.fields = func(string) error { return nil }, client.Fields{"title": client.Text("a")}
+	manifest, err := Create(t.Context(), newTestConfig(t, service, func(string, []byte) error { return nil }))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, manifest.GetSchema().GetFieldOptions()["title"].GetWeight())
+	require.Equal(t, 4, manifest.FormatVersion, "release 0.5.0 would call the values of this type corrupt")
+}
+
+// growingService declares a text field once a snapshot is open.
+type growingService struct{ snapshotService }
+
+func (s *growingService) Status(context.Context, *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
+	status := &lagboundv1.StatusResponse{Linearizable: true}
+	if s.snapshotCount.Load() > 0 {
+		status.Indexes = []*lagboundv1.IndexStatus{{Field: "title", Weight: new(3.0)}}
+	}
+	return status, nil
+}

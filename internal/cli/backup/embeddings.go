@@ -24,7 +24,7 @@ type Embedding struct {
 	Serial uint32 `json:"serial"`
 }
 
-// adoptEmbeddings replaces the embeddings of m if message is newer. A node of release 0.5.0 sends nil.
+// adoptEmbeddings replaces the embeddings of m if message is newer. message may be nil.
 func (m *Manifest) adoptEmbeddings(message *lagboundv1.BackupEmbeddings) {
 	if message == nil || m.Embeddings != nil && m.Embeddings.SchemaVersion >= message.SchemaVersion {
 		return
@@ -37,21 +37,6 @@ func (m *Manifest) adoptEmbeddings(message *lagboundv1.BackupEmbeddings) {
 	}
 	initial := m.Embeddings.Declared[lagboundv1.DefaultEmbeddingName]
 	m.Dimensions, m.Metric = initial.Dimensions, initial.Metric
-}
-
-// omitInitialEmbedding lets earlier releases read the complete backup of a cluster that has only ever had
-// its first embedding.
-func (m *Manifest) omitInitialEmbedding() {
-	for _, part := range m.Parts {
-		if part.LastEmbeddingSerial != 0 {
-			return
-		}
-	}
-	if e := m.Embeddings; e != nil && len(e.Declared) == 1 {
-		if initial, exists := e.Declared[lagboundv1.DefaultEmbeddingName]; exists && initial.Serial == 0 {
-			m.Embeddings = nil
-		}
-	}
 }
 
 // addTo takes a schema with the dimensions and the metric of the manifest. e may be nil.

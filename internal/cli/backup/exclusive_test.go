@@ -163,3 +163,25 @@ func TestFileIsCreatedOnceAndLeavesNoTemporaryFile(t *testing.T) {
 		require.Equal(t, []string{"object"}, names)
 	}
 }
+
+// renameHookFileSystem calls beforeRename at the start of each rename.
+type renameHookFileSystem struct {
+	vfs.FS
+	beforeRename func()
+}
+
+func (f renameHookFileSystem) Rename(oldPath, newPath string) error {
+	f.beforeRename()
+	return f.FS.Rename(oldPath, newPath)
+}
+
+func TestSimultaneousWritesOfOneFileBothSucceed(t *testing.T) {
+	other := directoryStorage{vfs.Default, t.TempDir()}
+	storage := directoryStorage{renameHookFileSystem{vfs.Default, func() {
+		require.NoError(t, other.WriteObject(t.Context(), checkpointName, []byte("other")))
+	}}, other.directory}
+	require.NoError(t, storage.WriteObject(t.Context(), checkpointName, []byte("last")))
+	data, err := other.ReadObject(t.Context(), checkpointName)
+	require.NoError(t, err)
+	require.Equal(t, "last", string(data))
+}

@@ -17,21 +17,19 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 )
 
 const (
 	manifestName = "manifest.json"
-	// expiryFormatVersion adds Expiry.
-	expiryFormatVersion = 2
-	// unconfirmedFormatVersion adds IsMetadataUnconfirmed and BuildingFields.
-	unconfirmedFormatVersion = 3
-	// formatVersion adds Expiry.Suspended, HasSourceVersions, Text and Embeddings.
+	// formatVersion rises with anything that an earlier release would misread, such as a new field type.
 	formatVersion = 4
 	// maxObjectBytes bounds what is read of a part or a manifest.
 	maxObjectBytes = 256 << 20
@@ -49,21 +47,21 @@ type Manifest struct {
 
 	Dimensions uint32 `json:"dimensions"`
 	Metric     string `json:"metric"`
-	// Embeddings is nil if Dimensions and Metric describe the only embedding, which is float32.
+	// Without Embeddings, Dimensions and Metric describe the only embedding, which is float32.
 	Embeddings *Embeddings `json:"embeddings,omitempty"`
 	// Fields maps each field's name to its type.
 	Fields map[string]string `json:"fields"`
 	Text   *TextSettings     `json:"text,omitempty"`
 	// UnindexedFields are those whose index was dropped.
 	UnindexedFields []string `json:"unindexed_fields,omitempty"`
-	// BuildingFields are those whose index was not ready, and so may have had no memory.
+	// BuildingFields are those for which no index answered yet, and so may have had no memory.
 	BuildingFields []string `json:"building_fields,omitempty"`
 	LagBoundMs     uint64   `json:"lag_bound_ms"`
 	Expiry         *Expiry  `json:"expiry,omitempty"`
 	// IsMetadataUnconfirmed means that UnindexedFields and Expiry may be out of date, and Fields may lack unused ones.
 	IsMetadataUnconfirmed bool `json:"metadata_unconfirmed,omitempty"`
 
-	// HasSourceVersions means that some records have a source version, which release 0.5.0 would not restore.
+	// HasSourceVersions means that some records have a source version.
 	HasSourceVersions bool `json:"has_source_versions,omitempty"`
 
 	// MaxVersion is at or above every version given out, also to deletes.
@@ -95,21 +93,6 @@ func (m *Manifest) getRestoredExpiry() *Expiry {
 	return &expiry
 }
 
-// selectFormatVersion returns the lowest version that has the fields of m.
-func (m *Manifest) selectFormatVersion() int {
-	switch {
-	case m.Expiry != nil && m.Expiry.Suspended || m.HasSourceVersions:
-		return formatVersion
-	case m.Text != nil || m.Embeddings != nil:
-		return formatVersion
-	case m.IsMetadataUnconfirmed || len(m.BuildingFields) > 0:
-		return unconfirmedFormatVersion
-	case m.Expiry != nil:
-		return expiryFormatVersion
-	}
-	return 1
-}
-
 // Part is one object of records.
 type Part struct {
 	Name        string `json:"name"`
@@ -117,6 +100,17 @@ type Part struct {
 	SHA256      string `json:"sha256"`
 	// LastEmbeddingSerial is the highest Embedding.Serial when the records were read.
 	LastEmbeddingSerial uint32 `json:"last_embedding_serial,omitempty"`
+}
+
+func formatPartName(backupID string, firstHash uint64, number int64) string {
+	return fmt.Sprintf("%s%s%06d.part", backupID, formatRangeInfix(firstHash), number)
+}
+
+func formatRangeInfix(firstHash uint64) string { return fmt.Sprintf("-%016x-", firstHash) }
+
+// isOfRange reports whether p is from the snapshot of keyRange.
+func (p Part) isOfRange(keyRange record.Range) bool {
+	return strings.Contains(p.Name, formatRangeInfix(keyRange.First))
 }
 
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
@@ -68,14 +71,66 @@ func resumeCheckpoint(ctx context.Context, storage Storage, initial *checkpoint)
 	switch {
 	case err != nil || digest != stored.SHA256:
 		err = fmt.Errorf("%w: %s does not match its digest", safefile.ErrCorrupt, checkpointName)
+	case len(stored.CopiedRanges) == 0:
+		return initial, nil
 	case stored.ClusterID != initial.ClusterID:
 		err = fmt.Errorf("it is of cluster %s, expected %s", stored.ClusterID, initial.ClusterID)
 	case stored.SettingsSHA256 != initial.SettingsSHA256:
 		err = errors.New("the cluster's schema, indexes or expiry schedule have changed since it began")
 	default:
+		// Two runs that resume one checkpoint write different backups.
+		stored.Manifest.BackupID = initial.Manifest.BackupID
 		return stored, nil
 	}
 	return nil, fmt.Errorf("the backup in %s cannot be resumed: %w; omit --resume to start again", storage, err)
+}
+
+// discardUnreadableRanges reads every listed part, and forgets each range of which one is missing or damaged.
+func (c *checkpoint) discardUnreadableRanges(ctx context.Context, config Config) error {
+	parts, isLost := c.Manifest.Parts, make([]bool, len(c.CopiedRanges))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(config.Concurrency)
+	for i, keyRange := range c.CopiedRanges {
+		group.Go(func() error {
+			for _, part := range parts {
+				if !part.isOfRange(keyRange) {
+					continue
+				}
+				_, err := readPart(ctx, config.Storage, part)
+				if isLost[i] = errors.Is(err, fs.ErrNotExist) || errors.Is(err, safefile.ErrCorrupt); isLost[i] {
+					return nil
+				}
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return fmt.Errorf("verify the copied part %s: %w; omit --resume to start again", part.Name, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	listedRanges := c.CopiedRanges
+	c.CopiedRanges, c.Manifest.Parts, c.Manifest.RecordCount = nil, nil, 0
+	for i, keyRange := range listedRanges {
+		if isLost[i] {
+			continue
+		}
+		c.CopiedRanges = append(c.CopiedRanges, keyRange)
+		for _, part := range parts {
+			if part.isOfRange(keyRange) {
+				c.Manifest.Parts, c.Manifest.RecordCount = append(c.Manifest.Parts, part), c.Manifest.RecordCount+part.RecordCount
+			}
+		}
+	}
+	return nil
+}
+
+// discardCheckpoint keeps a later backup from resuming a finished one, also if storage allows no deletes.
+// The backup is complete, so a failure is ignored.
+func discardCheckpoint(ctx context.Context, storage Storage) {
+	_ = checkpoint{}.write(ctx, storage)
+	storage.DiscardObject(ctx, checkpointName)
 }
 
 // listRemainingRanges returns the parts of shardRange that have not been copied.

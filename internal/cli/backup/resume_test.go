@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -115,4 +117,67 @@ func TestResumeRefusesACheckpointThatDoesNotBelong(t *testing.T) {
 	require.NoError(t, config.Storage.WriteObject(t.Context(), checkpointName, []byte(`{"cluster_id":""}`)))
 	_, err = Create(t.Context(), config)
 	require.ErrorContains(t, err, "does not match its digest")
+}
+
+// undeletableStorage has credentials that allow no deletes.
+type undeletableStorage struct{ Storage }
+
+func (undeletableStorage) DiscardObject(context.Context, string) {}
+
+func TestFinishedBackupIsNotResumedAfterItsManifestIsRemoved(t *testing.T) {
+	config, service := interruptBackup(t)
+	storage := config.Storage
+	config.Storage, config.Resumes = undeletableStorage{storage}, true
+	first, err := Create(t.Context(), config)
+	require.NoError(t, err)
+	storage.DiscardObject(t.Context(), manifestName)
+	service.snapshotCount.Store(0)
+	second, err := Create(t.Context(), config)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, service.snapshotCount.Load())
+	require.NotEqual(t, first.BackupID, second.BackupID)
+}
+
+// Between attempts, parts are deleted or damaged and shards split. A backup that succeeds has each record once.
+func TestResumedBackupIsWholeWhateverHappenedToItsParts(t *testing.T) {
+	for seed := range uint64(30) {
+		random, service := rand.New(rand.NewPCG(seed, 0)), &shardedService{}
+		service.shardCount.Store(4)
+		var partNames []string
+		remainingPartCount := 0
+		config := newTestConfig(t, service, func(name string, _ []byte) error {
+			if remainingPartCount--; remainingPartCount < 0 {
+				return errors.New("no space left on device")
+			}
+			partNames = append(partNames, name)
+			return nil
+		})
+		config.Resumes = true
+		for attempt := 0; ; attempt++ {
+			remainingPartCount = 1 + random.IntN(2+attempt)
+			_, err := Create(t.Context(), config)
+			if err == nil {
+				break
+			}
+			require.ErrorContains(t, err, "no space left", "seed %d", seed)
+			switch name := partNames[random.IntN(len(partNames))]; random.IntN(4) {
+			case 0:
+				config.Storage.DiscardObject(t.Context(), name)
+			case 1:
+				require.NoError(t, config.Storage.(observedStorage).Storage.WriteObject(t.Context(), name, []byte("damaged")))
+			case 2:
+				service.shardCount.Store(8)
+			}
+		}
+		manifest, err := ReadManifest(t.Context(), config.Storage)
+		require.NoError(t, err)
+		require.NoError(t, Verify(t.Context(), config, manifest), "seed %d", seed)
+		require.EqualValues(t, shardedRecordCount, manifest.RecordCount, "seed %d", seed)
+		expectedCounts := make([]uint64, record.MaxHashRangeCount)
+		for i := range shardedRecordCount {
+			index, _ := bits.Mul64(record.NewKey(fmt.Sprint(i)).Hash(), record.MaxHashRangeCount)
+			expectedCounts[index]++
+		}
+		require.Equal(t, expectedCounts, manifest.HashRangeCounts, "seed %d", seed)
+	}
 }

@@ -36,7 +36,6 @@ const (
 	s3DefaultRetryTimeout = 6 * time.Second
 	// credentialsExpiryWindow is how long before their expiry credentials are renewed.
 	credentialsExpiryWindow = time.Minute
-	s3RequestTimeout        = 2 * time.Minute
 )
 
 var errExpiredCredentials = errors.New("the credentials have expired, which --s3-credentials-command can renew")
@@ -49,7 +48,8 @@ type S3Config struct {
 	AccessKeyID, SecretAccessKey, SessionToken string
 	// CredentialsCommand, if set, is a shell command in the manner of the AWS credential_process, which replaces the keys.
 	CredentialsCommand string
-	// RetryTimeout is how long after a request's first attempt another may begin.
+	// RetryTimeout is how long after a request's first failure another attempt may begin.
+	// An attempt fails after a third of it without progress, but no less than s3DefaultRetryTimeout.
 	RetryTimeout time.Duration
 	// IsSingleWriter is the user's promise that no other backup writes to the location.
 	IsSingleWriter bool
@@ -89,8 +89,12 @@ func newS3Storage(bucketAndPrefix string, config S3Config) (Storage, error) {
 		base.Host, bucket = bucket+"."+base.Host, ""
 	}
 	base.Path = path.Join("/", base.Path, bucket, prefix)
+	// With HTTP/2, the retry of a stalled request would use the same connection.
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Protocols, transport.TLSClientConfig = &http.Protocols{}, nil
+	transport.Protocols.SetHTTP1(true)
 	// A redirect would send the signed request to a host that the user did not name.
-	client := &http.Client{Timeout: s3RequestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error {
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error {
 		return http.ErrUseLastResponse
 	}}
 	setWindow := func(options *aws.CredentialsCacheOptions) { options.ExpiryWindow = credentialsExpiryWindow }
@@ -184,6 +188,13 @@ func (s *s3Storage) DiscardObject(ctx context.Context, name string) {
 	_, _, _ = s.send(ctx, http.MethodDelete, name, nil, nil)
 }
 
+func (s *s3Storage) getRetryTimeout() time.Duration {
+	if s.hasResponded.Load() {
+		return cmp.Or(s.config.RetryTimeout, s3DefaultRetryTimeout)
+	}
+	return s3DefaultRetryTimeout
+}
+
 func (s *s3Storage) sendWithRetries(
 	ctx context.Context, method, name string, header http.Header, body []byte,
 ) ([]byte, error) {
@@ -192,11 +203,11 @@ func (s *s3Storage) sendWithRetries(
 		if err == nil {
 			return data, nil
 		}
-		timeout := s3DefaultRetryTimeout
-		if s.hasResponded.Load() {
-			timeout = cmp.Or(s.config.RetryTimeout, timeout)
+		// The first attempt may have advanced for longer than the timeout.
+		if backoff == s3FirstBackoff && s.hasResponded.Load() {
+			start = time.Now()
 		}
-		remaining := timeout - time.Since(start)
+		remaining := s.getRetryTimeout() - time.Since(start)
 		if !isRetryable || remaining <= 0 {
 			return nil, fmt.Errorf("%s %s/%s: %w", method, s.location, name, err)
 		}
@@ -232,13 +243,18 @@ func (s *s3Storage) send(
 	if err := signer.SignHTTP(ctx, keys, request, digest, "s3", s.config.Region, time.Now()); err != nil {
 		return nil, false, err
 	}
+	ctx, timer, stopTimer := startStallTimer(ctx, max(s.getRetryTimeout()/3, s3DefaultRetryTimeout))
+	defer stopTimer()
+	if request = request.WithContext(ctx); len(body) > 0 {
+		request.Body, request.GetBody = io.NopCloser(timer.watchReader(request.Body, true)), nil
+	}
 	response, err := s.client.Do(request)
 	if err != nil {
 		return nil, true, err
 	}
 	defer response.Body.Close()
 	s.hasResponded.Store(true)
-	if data, err = io.ReadAll(io.LimitReader(response.Body, maxObjectBytes)); err != nil {
+	if data, err = io.ReadAll(io.LimitReader(timer.watchReader(response.Body, false), maxObjectBytes)); err != nil {
 		return nil, true, err
 	}
 	isRetryable, err = checkS3Response(response, data)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 func openMockS3(t *testing.T, handle http.HandlerFunc) Storage {
@@ -172,5 +175,66 @@ func TestMalformedCredentialsAreNotInTheError(t *testing.T) {
 		err := storage.WriteObject(t.Context(), "object", nil)
 		require.NotContains(t, fmt.Sprint(err), "hunter2", name)
 		require.ErrorContains(t, err, "its output is not the JSON of a credential_process", name)
+	}
+}
+
+// slowLink transfers one byte of a body in each second, and stalls at the byte stallIndexes[n] of request n.
+type slowLink struct {
+	stallIndexes []int
+	requestCount int
+}
+
+type slowBody struct {
+	ctx        context.Context
+	source     io.Reader
+	stallIndex int
+}
+
+func (b *slowBody) Read(buffer []byte) (int, error) {
+	if b.stallIndex--; b.stallIndex == -1 {
+		<-b.ctx.Done()
+	}
+	if !concurrent.Sleep(b.ctx, time.Second) {
+		return 0, context.Cause(b.ctx)
+	}
+	return b.source.Read(buffer[:1])
+}
+
+func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	body := &slowBody{request.Context(), strings.NewReader(strings.Repeat("x", 300)), -1}
+	if l.requestCount < len(l.stallIndexes) {
+		body.stallIndex = l.stallIndexes[l.requestCount]
+	}
+	l.requestCount++
+	response := &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body), Request: request}
+	if request.Method == http.MethodGet {
+		return response, nil
+	}
+	body.source, response.Body = request.Body, http.NoBody
+	_, err := io.ReadAll(body)
+	return response, err
+}
+
+func TestTransferIsLimitedOnlyByItsTimeWithoutProgress(t *testing.T) {
+	for _, stallIndexes := range [][]int{nil, {0}, {200}, {300}, {0, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			storage := openFakeS3(t, S3Config{RetryTimeout: time.Minute}, nil).(*s3Storage)
+			storage.hasResponded.Store(true)
+			link := &slowLink{stallIndexes: stallIndexes}
+			storage.client.Transport = link
+			data, err := storage.ReadObject(t.Context(), "object")
+			require.NoError(t, err)
+			require.Len(t, data, 300)
+			require.Equal(t, len(stallIndexes)+1, link.requestCount)
+
+			link.requestCount = 0
+			require.NoError(t, storage.WriteObject(t.Context(), "object", data))
+			require.Equal(t, len(stallIndexes)+1, link.requestCount)
+
+			link.stallIndexes, link.requestCount = make([]int, 100), 0
+			start := time.Now()
+			require.ErrorContains(t, storage.WriteObject(t.Context(), "object", data), "no progress for 20s")
+			require.LessOrEqual(t, time.Since(start), 100*time.Second)
+		})
 	}
 }

@@ -42,5 +42,5 @@ func TestUnconfirmedMetadataIsReplacedOnceTheGroupAnswers(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, manifest.Expiry)
 	require.False(t, manifest.IsMetadataUnconfirmed)
-	require.Equal(t, 1, manifest.FormatVersion)
+	require.Equal(t, formatVersion, manifest.FormatVersion)
 }

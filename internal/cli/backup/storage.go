@@ -50,25 +50,38 @@ type directoryStorage struct {
 
 func (s directoryStorage) String() string { return s.directory }
 
-func (s directoryStorage) WriteObject(_ context.Context, name string, data []byte) error {
+// writeTemporaryFile returns a path that no simultaneous backup uses.
+func (s directoryStorage) writeTemporaryFile(name string, data []byte) (string, error) {
 	if err := safefile.CreateDirectory(s.fs, s.directory); err != nil {
-		return err
+		return "", err
 	}
-	return safefile.Replace(s.fs, s.fs.PathJoin(s.directory, name), "backup", func(writer io.Writer) error {
+	path := s.fs.PathJoin(s.directory, name+"."+rand.Text())
+	return path, safefile.Replace(s.fs, path, "backup", func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
 	})
 }
 
-func (directoryStorage) CheckExclusiveCreate(context.Context) error { return nil }
-
-func (s directoryStorage) CreateObject(ctx context.Context, name string, data []byte) error {
-	temporaryName := name + "." + rand.Text()
-	if err := s.WriteObject(ctx, temporaryName, data); err != nil {
+func (s directoryStorage) WriteObject(_ context.Context, name string, data []byte) error {
+	temporaryPath, err := s.writeTemporaryFile(name, data)
+	if err != nil {
 		return err
 	}
-	temporaryPath, path := s.fs.PathJoin(s.directory, temporaryName), s.fs.PathJoin(s.directory, name)
-	err := s.fs.Link(temporaryPath, path)
+	if err := s.fs.Rename(temporaryPath, s.fs.PathJoin(s.directory, name)); err != nil {
+		return errors.Join(err, s.fs.Remove(temporaryPath))
+	}
+	return safefile.SyncDirectory(s.fs, s.directory)
+}
+
+func (directoryStorage) CheckExclusiveCreate(context.Context) error { return nil }
+
+func (s directoryStorage) CreateObject(_ context.Context, name string, data []byte) error {
+	temporaryPath, err := s.writeTemporaryFile(name, data)
+	if err != nil {
+		return err
+	}
+	path := s.fs.PathJoin(s.directory, name)
+	err = s.fs.Link(temporaryPath, path)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		err = renameExclusively(temporaryPath, path)
 	}

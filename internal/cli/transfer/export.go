@@ -2,6 +2,8 @@ package transfer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 
 	"google.golang.org/protobuf/proto"
@@ -20,16 +22,19 @@ const (
 
 // ExportConfig configures an export.
 type ExportConfig struct {
-	Cluster Cluster
-	Schema  *record.Schema
-	Filter  client.Filter
-	Format  rowformat.Format
+	Cluster  Cluster
+	Schema   *record.Schema
+	Identity SchemaIdentity
+	Filter   client.Filter
+	Format   rowformat.Format
 	// Delimiter separates the cells of a CSV file.
 	Delimiter rune
 	// Overwrite lets ExportFile replace an existing file.
 	Overwrite bool
 	// OnProgress is required, and receives the number of records exported so far.
 	OnProgress func(recordCount int64)
+	// OnFirstPage, if set, receives the first page of a run, which says how a $text condition was interpreted.
+	OnFirstPage func(*lagboundv1.QueryResponse)
 }
 
 // ExportStream writes the matching records to output, and returns their number. A
@@ -77,12 +82,46 @@ func (c *ExportConfig) readPages(ctx context.Context, cursor string, consume fun
 		defer close(pages)
 		queryError = c.queryPages(ctx, cursor, pages)
 	}()
+	isFirst := true
 	for page := range pages {
+		if err := c.checkPage(ctx, page); err != nil {
+			return err
+		}
+		if isFirst && c.OnFirstPage != nil {
+			c.OnFirstPage(page)
+		}
+		isFirst = false
 		if err := consume(page); err != nil {
 			return err
 		}
 	}
 	return queryError
+}
+
+// checkPage returns an error if an import of the pages so far would not give the matching records.
+func (c *ExportConfig) checkPage(ctx context.Context, page *lagboundv1.QueryResponse) error {
+	if page.GetIncompleteTerms() {
+		return errors.New("a limit on completions or corrections has cut the matches of $text in --filter; " +
+			"use a longer prefix, or turn off prefix and typos")
+	}
+	for _, exported := range page.GetRecords() {
+		if lagboundv1.IsUnreadEmbedding(exported.Embedding) || exported.Payload == lagboundv1.UnreadPayload {
+			return fmt.Errorf("record %q stores the reserved value of an unread embedding or payload, which no import "+
+				"can write; replace that value, or use `lagbound backup`", exported.Id)
+		}
+	}
+	if page.GetNextCursor() != "" {
+		return nil
+	}
+	current, err := c.Identity.fetchNewestEmbeddings(ctx)
+	if err != nil || countUnusedSerials(current) == countUnusedSerials(c.Identity.Embeddings) {
+		return err
+	}
+	subject := "an embedding"
+	if name, isFound := findDroppedEmbedding(c.Identity.Embeddings.Serials, current); isFound {
+		subject = fmt.Sprintf("embedding %q", name)
+	}
+	return fmt.Errorf("%s was dropped after values of it may have been exported, so the export %w", subject, ErrNotResumable)
 }
 
 func (c *ExportConfig) queryPages(ctx context.Context, cursor string, pages chan<- *lagboundv1.QueryResponse) error {

@@ -25,7 +25,7 @@ var exportCheckpointFormat = safefile.Format{Name: "export-checkpoint", Version:
 
 // exportState is the content of a checkpoint.
 type exportState struct {
-	// Fingerprint covers the filter, format and schema.
+	// Fingerprint covers the filter, format, cluster and schema.
 	Fingerprint string `json:"fingerprint"`
 	Cursor      string `json:"cursor"`
 	HasLastPage bool   `json:"has_last_page"`
@@ -83,7 +83,10 @@ func (c *ExportConfig) computeFingerprint() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	description, err := json.Marshal([]any{filter, c.Format, c.Delimiter, c.Schema})
+	description, err := json.Marshal([]any{
+		filter, c.Format, c.Delimiter, c.Schema,
+		c.Identity.ClusterID, c.Identity.Embeddings.GetSerials(), c.Identity.Embeddings.GetLastSerial(),
+	})
 	return fmt.Sprintf("%x", sha256.Sum256(description)), err
 }
 
@@ -111,7 +114,8 @@ func (e *fileExporter) rewindPartial(resume bool) error {
 			return err
 		}
 	case e.state.Fingerprint != fingerprint:
-		return fmt.Errorf("%w: the filter, format or schema differs from that of the interrupted export", ErrNotResumable)
+		return fmt.Errorf("%w: the cluster, filter, format or schema differs from that of the interrupted export",
+			ErrNotResumable)
 	}
 	var actual checksumWriter
 	if _, err = io.Copy(&actual, io.LimitReader(e.partial, e.state.Written.ByteCount)); err == nil && actual != e.state.Written {

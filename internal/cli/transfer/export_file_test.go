@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 )
 
@@ -121,4 +123,15 @@ func TestExportThatWasKilledBeforeDeletingItsCheckpointResumes(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 3000, recordCount)
 	}
+}
+
+func TestExportIsNotResumedAfterAnEmbeddingWasAddedAgain(t *testing.T) {
+	config, path := newExportConfig(t, rowformat.JSONLines), filepath.Join(t.TempDir(), "output")
+	config.Cluster = &fakeCluster{recordCount: 3000, queryBudget: 2}
+	config.Identity.Embeddings = &lagboundv1.BackupEmbeddings{Serials: map[string]uint32{"default": 0}}
+	_, err := ExportFile(t.Context(), config, path, true)
+	require.Equal(t, client.Unavailable, client.GetCode(err))
+	config.Identity.Embeddings = &lagboundv1.BackupEmbeddings{Serials: map[string]uint32{"default": 1}, LastSerial: 1}
+	_, err = ExportFile(t.Context(), config, path, true)
+	require.ErrorIs(t, err, ErrNotResumable)
 }

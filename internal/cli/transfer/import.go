@@ -20,9 +20,10 @@ const stopTimeout = 2 * time.Second
 
 // ImportConfig configures Import. The callbacks, of which only OnComplete may be nil, run on the caller's goroutine.
 type ImportConfig struct {
-	Cluster Cluster
-	Schema  *record.Schema
-	Input   *Input
+	Cluster  Cluster
+	Schema   *record.Schema
+	Identity SchemaIdentity
+	Input    *Input
 	// CheckpointPath is empty for an import that cannot be resumed.
 	CheckpointPath string
 	// Resume continues from the checkpoint if there is one.
@@ -105,7 +106,9 @@ func Import(ctx context.Context, config ImportConfig) (ImportSummary, error) {
 	if err := i.loadState(ctx); err != nil {
 		return ImportSummary{}, err
 	}
-	err = i.importRows(ctx)
+	if err = i.importRows(ctx); err == nil {
+		err = i.confirmEmbeddings(ctx)
+	}
 	summary := ImportSummary{
 		ImportedCount: i.state.Finished.RowCount - i.state.RejectedCount, RejectedCount: i.state.RejectedCount,
 		ResumedCount: i.resumed.Finished.RowCount, LastPosition: i.state.Finished.Position, IsComplete: err == nil,

@@ -34,6 +34,10 @@ type importState struct {
 	SkippedCount  int64     `json:"skipped_count,omitempty"`
 	// SampleIDs are recently imported ids, by which a resumed run recognizes the cluster.
 	SampleIDs []string `json:"sample_ids"`
+	// ClusterID is that of the cluster to which rows were sent, and EmbeddingSerials has the serial number of each
+	// embedding of which they had a value. Releases before 0.7.0 saved neither.
+	ClusterID        string            `json:"cluster_id,omitempty"`
+	EmbeddingSerials map[string]uint32 `json:"embedding_serials,omitempty"`
 
 	// Sent holds the batches after Finished that may have had an effect, by the number of rows
 	// before each. A batch is saved here before it is sent. It is nil only in version 1.
@@ -129,9 +133,10 @@ func (s *importState) hasFirstRow(first *batch) bool {
 		len(s.SampleIDs) > 0 && !hasOtherID && bytes.Equal(s.FirstSourceDigest, first.firstSourceDigest)
 }
 
+// checkSameCluster returns an error if the cluster may lack what earlier runs have imported.
 func (i *importer) checkSameCluster(ctx context.Context) error {
-	if len(i.state.SampleIDs) == 0 {
-		return nil
+	if err := i.state.checkEmbeddings(i.Identity.Embeddings); err != nil || len(i.state.SampleIDs) == 0 {
+		return err
 	}
 	response, err := i.Cluster.Read(ctx, &lagboundv1.ReadRequest{Ids: i.state.SampleIDs})
 	hasRecord := func(result *lagboundv1.ReadResult) bool { return result.GetRecord() != nil }
@@ -139,7 +144,49 @@ func (i *importer) checkSameCluster(ctx context.Context) error {
 		return fmt.Errorf("%w: this cluster has none of the last imported records, such as %q",
 			ErrNotResumable, i.state.SampleIDs[0])
 	}
+	// A cluster that was restored or recovered may have the records without the imported changes.
+	if err == nil && i.state.ClusterID != "" && i.state.ClusterID != i.Identity.ClusterID {
+		return fmt.Errorf("%w: the rows were imported into cluster %s, and this is cluster %s",
+			ErrNotResumable, i.state.ClusterID, i.Identity.ClusterID)
+	}
 	return err
+}
+
+func (s *importState) checkEmbeddings(current *lagboundv1.BackupEmbeddings) error {
+	if name, isDropped := findDroppedEmbedding(s.EmbeddingSerials, current); isDropped {
+		return fmt.Errorf("embedding %q was dropped with the values that were imported, so the import %w", name, ErrNotResumable)
+	}
+	return nil
+}
+
+// confirmEmbeddings returns an error if an embedding was dropped after the import had written to it.
+func (i *importer) confirmEmbeddings(ctx context.Context) error {
+	if i.DryRun || len(i.state.EmbeddingSerials) == 0 {
+		return nil
+	}
+	current, err := i.Identity.fetchNewestEmbeddings(ctx)
+	if err != nil {
+		return err
+	}
+	return i.state.checkEmbeddings(current)
+}
+
+// recordDestination notes the cluster and the embeddings to which next writes.
+func (s *importState) recordDestination(identity *SchemaIdentity, next *batch) {
+	s.ClusterID = identity.ClusterID
+	for name, serial := range identity.Embeddings.GetSerials() {
+		hasValue := func(u *update) bool {
+			return len(u.operation.Embeddings[name].GetValues()) > 0 ||
+				name == lagboundv1.DefaultEmbeddingName && len(u.operation.Embedding) > 0
+		}
+		if _, isRecorded := s.EmbeddingSerials[name]; isRecorded || !slices.ContainsFunc(next.updates, hasValue) {
+			continue
+		}
+		if s.EmbeddingSerials == nil {
+			s.EmbeddingSerials = map[string]uint32{}
+		}
+		s.EmbeddingSerials[name] = serial
+	}
 }
 
 func (i *importer) saveState() error {
@@ -164,6 +211,7 @@ func (i *importer) saveBeforeSending(ctx context.Context, next *batch) error {
 		next.sentAt = readWallClock()
 	}
 	i.state.recordOutcomes(next, true)
+	i.state.recordDestination(&i.Identity, next)
 	i.state.IsComplete = false
 	return i.saveState()
 }

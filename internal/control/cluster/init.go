@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -129,7 +130,8 @@ func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (cr
 	if err != nil {
 		return false, err
 	}
-	if err := cmp.Or(checkSchema(state.Schema, options.schema), checkExplicitOptions(state, request)); err != nil {
+	if err := cmp.Or(checkSchema(state.Schema, options.schema), checkTextSettings(state.Schema, request.GetSchema()),
+		checkExplicitOptions(state, request)); err != nil {
 		return false, err
 	}
 	return state.ClusterID == clusterID, m.waitUntilServing(ctx)
@@ -225,6 +227,18 @@ func checkSchema(existing, requested *record.Schema) error {
 			return apierror.New(apierror.InvalidArgument, "the cluster exists already, without the %s field %q",
 				field.GetTypeName(), field.Name)
 		}
+	}
+	return nil
+}
+
+// checkTextSettings accepts an existing schema that has gained a language, synonyms or field options since init.
+func checkTextSettings(existing *record.Schema, requested *lagboundv1.Schema) error {
+	missingNames, err := textschema.ListMissingSettings(existing, requested)
+	if err != nil {
+		return apierror.New(apierror.InvalidArgument, "%v", err)
+	}
+	if len(missingNames) > 0 {
+		return apierror.New(apierror.InvalidArgument, "the cluster exists already, without %s", strings.Join(missingNames, ", "))
 	}
 	return nil
 }

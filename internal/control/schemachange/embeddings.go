@@ -95,6 +95,8 @@ func (m *Manager) DropEmbedding(ctx context.Context, name string) error {
 			}
 		}
 		state.Schema.DropEmbedding(embedding)
+		// The drop changes records without new versions, so a repeat of the finished restore could not detect it.
+		state.Restore = metadata.Restore{}
 		return nil
 	})
 	if err == nil {

@@ -42,3 +42,14 @@ func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {
 	}
 	require.Equal(t, []transport.NodeID{4, 5, 6, 7}, metadata.ListNodeIDs(listNodesWithReplicas(state)))
 }
+
+func TestOnlyTheFieldsOfTheAnsweringTextIndexAreRebuilding(t *testing.T) {
+	schema := &record.Schema{}
+	require.NoError(t, schema.AddField("title", "text"))
+	schema.InitializeTextIndex()
+	require.NoError(t, schema.AddField("body", "text"))
+	schema.PlanTextIndex()
+	indexes, _ := (&Manager{}).DescribeIndexes(t.Context(), &metadata.State{Schema: schema})
+	require.True(t, indexes[0].Rebuilding)
+	require.False(t, indexes[1].Rebuilding)
+}

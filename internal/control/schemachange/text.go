@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
@@ -26,6 +27,23 @@ func (m *Manager) AddTextIndex(ctx context.Context, name string, options textsch
 // nodes have built an index with it.
 func (m *Manager) SetTextSettings(ctx context.Context, language string, synonyms [][]string) error {
 	return m.updateText(ctx, func(schema *record.Schema) error { return textschema.SetSettings(schema, language, synonyms) })
+}
+
+// AdoptTextSettings applies textschema.AdoptSettings to a cluster without records, and waits up to adoptionTimeout
+// for the text index that results.
+func (m *Manager) AdoptTextSettings(ctx context.Context, message *lagboundv1.Schema) error {
+	isChanged := false
+	err := m.updateText(ctx, func(schema *record.Schema) error {
+		adoptedNames, err := textschema.AdoptSettings(schema, message)
+		isChanged = len(adoptedNames) > 0
+		return err
+	})
+	if err == nil && isChanged {
+		m.waitForAdoption(ctx, m.cluster.GetState(), func(reports, *metadata.State) bool {
+			return m.cluster.GetState().Schema.Text.NextIndex == nil
+		})
+	}
+	return err
 }
 
 // updateText starts the build that change calls for, which replaces any unfinished build of the text index.

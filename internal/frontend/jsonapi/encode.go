@@ -80,7 +80,7 @@ func AppendRecord(buffer []byte, record *lagboundv1.Record) []byte {
 		buffer = append(buffer, `,"deleted":true`...)
 	}
 	buffer = appendFields(append(buffer, `,"fields":`...), record.Fields)
-	if record.HasEmbedding() {
+	if len(record.Embedding) > 0 {
 		buffer = appendEmbedding(append(buffer, `,"embedding":`...), record.Embedding)
 	}
 	if len(record.Embeddings) > 0 {

@@ -21,6 +21,7 @@ from lagbound._facets import Facet, Facets, RangeCount
 from lagbound._operations import Delete, Operation, Patch, Put
 from lagbound._page import Boost, OrderKey, PageOptions, TextQuery
 from lagbound._results import (
+    BackupEmbeddings,
     Change,
     ChangePage,
     Count,
@@ -40,6 +41,7 @@ from lagbound._values import UNCHANGED, Consistency, Fields, Filter
 
 __all__ = [
     "UNCHANGED",
+    "BackupEmbeddings",
     "BackupPage",
     "BatchError",
     "Boost",

@@ -6,7 +6,6 @@ from typing import Any, cast
 from urllib.parse import quote
 
 from lagbound._backup import BackupPage, batch_records, parse_backup_page
-from lagbound._errors import InvalidArgumentError
 from lagbound._results import Expiry, Schema, Status, Verification
 from lagbound._transport import Affinity, Policy, Transport
 from lagbound._values import ElementType, FieldType, Metric, encode_members
@@ -129,34 +128,31 @@ class Administration:
         """Open a snapshot from `first_hash` to the end of its shard, or read the page at `cursor`.
 
         It raises NotFoundError if the snapshot is lost. Open it again, and discard its pages.
+        Restore what `BackupPage.omit_dropped_embeddings` returns for each page.
         """
         # Another endpoint may be cut off from the snapshot's node, and would report it as lost.
         affinity = self._backup_affinities.pop(cursor, Affinity())
-
-        def read_page(record_format: int | None) -> Any:  # noqa: ANN401
-            body = encode_members(first_hash=first_hash, cursor=cursor, record_format=record_format)
-            return self._transport.send(
-                "POST", "/v1/backup/read", body, parse=parse_backup_page, affinity=affinity
-            )
-
-        try:
-            page = read_page(None)  # A node of release 0.5.0 refuses record_format.
-        except InvalidArgumentError as error:
-            if error.reason != "RECORD_FORMAT_REQUIRED":
-                raise
-            page = read_page(_RECORD_FORMAT)
+        body = encode_members(first_hash=first_hash, cursor=cursor, record_format=_RECORD_FORMAT)
+        page = self._transport.send(
+            "POST", "/v1/backup/read", body, parse=parse_backup_page, affinity=affinity
+        )
         if len(self._backup_affinities) >= _MAX_CURSOR_COUNT:
             self._backup_affinities.clear()
         if page["next_cursor"]:
             self._backup_affinities[page["next_cursor"]] = affinity
         return BackupPage(
-            page["records"], page["next_cursor"] or None, page["last_hash"], page["max_version"]
+            page["records"],
+            page["next_cursor"] or None,
+            page["last_hash"],
+            page["max_version"],
+            page["embeddings"],
         )
 
     def begin_restore(self, backup_id: str, schema: Schema, max_version: int) -> bool:
         """Reserve an empty cluster for one backup, and return whether that is already restored.
 
-        `max_version` is the highest among the backup's pages.
+        `max_version` is the highest among the backup's pages. The cluster adopts the text settings
+        of `schema` if it has none.
         """
         response = self._post(
             "/v1/restore/begin",
