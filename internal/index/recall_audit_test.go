@@ -68,5 +68,7 @@ func TestAuditsReportALowRecallAndRaiseTheEffort(t *testing.T) {
 	t.Log(stats)
 	require.Less(t, stats.Recall, 0.99)
 	require.Greater(t, stats.Efforts.Cells, 1.0)
-	require.InDelta(t, measureSearchRecall(t, x, queries[200:]), stats.Recall, 0.025)
+	recall := measureSearchRecall(t, x, queries[200:])
+	require.InDelta(t, recall, stats.Recall, 0.025)
+	require.GreaterOrEqual(t, recall, planner.TargetRecall)
 }

@@ -216,7 +216,8 @@ func TestMatrix(t *testing.T) {
 	if *shouldSave {
 		t.Cleanup(func() { writeMatrix(t, matrix) })
 	}
-	for _, set := range slices.Concat(listRealSets(), listWorkloadSets(), geometrySets, listDistributionSets(0)) {
+	for _, set := range slices.Concat(listRealSets(), listWorkloadSets(), geometrySets, listNearDuplicateSets(),
+		listDistributionSets(0)) {
 		for sizeIndex, rowCount := range set.rowCounts {
 			name := fmt.Sprintf("%s,%s,%d", set.name, set.metric, rowCount)
 			t.Run(name, func(t *testing.T) {

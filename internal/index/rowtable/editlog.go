@@ -1,6 +1,10 @@
 package rowtable
 
-import "github.com/lagbound/lagbound/internal/base/memory"
+import (
+	"math/rand/v2"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+)
 
 // EditLogCapacity is the number of edits that a reader may fall behind.
 const EditLogCapacity = 32 << 10
@@ -12,10 +16,16 @@ type EditLog struct {
 	rows *memory.Array[uint32]
 	// position is the number of edits ever logged.
 	position uint64
+	// id distinguishes the log from those of other tables and processes.
+	id uint64
 }
+
+// EditPosition is a position in the edit log with the ID LogID. Its zero value is in no log.
+type EditPosition struct{ LogID, EditCount uint64 }
 
 // Initialize allocates the ring buffer.
 func (l *EditLog) Initialize(budget *memory.Budget) (err error) {
+	l.id = rand.Uint64() | 1
 	if l.rows, err = memory.NewArray[uint32](budget, EditLogCapacity); err != nil {
 		return err
 	}
@@ -50,4 +60,26 @@ func (l *EditLog) appendSince(rows []uint32, start uint64) (_ []uint32, ok bool)
 		rows = append(rows, l.rows.Items[start%EditLogCapacity])
 	}
 	return rows, true
+}
+
+// GetEditPosition returns the end of the edit log. It takes the lock.
+func (t *Table) GetEditPosition() (position EditPosition, _ error) {
+	err := t.RunShortRead(func() error {
+		position = EditPosition{t.Edits.id, t.Edits.position}
+		return nil
+	})
+	return position, err
+}
+
+// GetEditPosition returns the first edit that the reader has not examined.
+func (r *Reader) GetEditPosition() EditPosition { return EditPosition{r.table.Edits.id, r.editPosition} }
+
+// ConsumeEditsSince is ConsumeEdits from the position of an earlier read, so that several reads can act as one.
+// It also reports false if position is in another log.
+func (r *Reader) ConsumeEditsSince(position EditPosition, consume RowConsumer) bool {
+	if position.LogID != r.table.Edits.id || !r.ConsumeLog(&r.table.Edits, &position.EditCount, consume) {
+		return false
+	}
+	r.editPosition = position.EditCount
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/boost"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
@@ -37,6 +38,9 @@ type boostedSearch struct {
 	// sample and matchCount are from the first round.
 	sample     *factorSample
 	matchCount int
+	// firstEdit is the end of the edit log at the start of the first of roundCount rounds.
+	firstEdit  rowtable.EditPosition
+	roundCount int
 }
 
 // searchWithBoosts is Search for a request with Boosts.
@@ -59,7 +63,58 @@ func (x *Index) searchWithBoosts(ctx context.Context, request *SearchRequest) ([
 			return nil, err
 		}
 	}
-	return b.results, nil
+	err = b.offerEditedRows(ctx)
+	return b.results, err
+}
+
+// offerEditedRows ends a search of several rounds. An edit between two of them can move a row from a tier that has yet
+// to be searched into one that has been.
+func (b *boostedSearch) offerEditedRows(ctx context.Context) error {
+	if b.roundCount == 1 {
+		return nil
+	}
+	if position, err := b.index.rows.GetEditPosition(); err != nil || position == b.firstEdit {
+		return err
+	}
+	s, err := b.beginRound(ctx, new(*b.request), 0)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	hasAllEdits := false
+	if err = s.RunSlice(func() { hasAllEdits = s.ConsumeEditsSince(b.firstEdit, s.offerRows) }); err == nil && !hasAllEdits {
+		err = s.collectMatches()
+	}
+	b.results = s.results.Compact()
+	return err
+}
+
+// beginRound returns a search that has the results so far, and that the caller must close.
+func (b *boostedSearch) beginRound(ctx context.Context, request *SearchRequest, neighborCount int) (*search, error) {
+	scratchBytes := b.index.estimateSearchBytes(request) + neighborCount*candidateBytes + boostSampleBytes
+	reader, err := b.index.rows.OpenReader(ctx, &request.Scope, scratchBytes)
+	if err != nil {
+		return nil, err
+	}
+	s := b.index.newSearch(reader, request)
+	if err := s.makePlans(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	if b.roundCount++; b.roundCount == 1 {
+		b.firstEdit = s.GetEditPosition()
+	}
+	if s.groups != nil {
+		if b.groupReader != nil {
+			s.groups.Reader.ExtendMaxGroupCount(b.groupReader)
+		}
+		b.groupReader = s.groups.Reader
+	}
+	for _, candidate := range b.results {
+		s.results.Add(candidate)
+	}
+	s.results.Compact()
+	return s, nil
 }
 
 // computeFloor returns the factor that a row needs to be a result, if its base score is at most maxBaseScore.
@@ -107,26 +162,11 @@ func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighbor
 	if request.Exact || request.IsExhaustive || neighborCount > maxNeighborCount {
 		neighborCount = 0
 	}
-	scratchBytes := b.index.estimateSearchBytes(&request) + neighborCount*candidateBytes + boostSampleBytes
-	reader, err := b.index.rows.OpenReader(ctx, &request.Scope, scratchBytes)
+	s, err := b.beginRound(ctx, &request, neighborCount)
 	if err != nil {
 		return 0, err
 	}
-	s := b.index.newSearch(reader, &request)
 	defer s.Close()
-	if err := s.makePlans(); err != nil {
-		return 0, err
-	}
-	if s.groups != nil {
-		if b.groupReader != nil {
-			s.groups.Reader.ExtendMaxGroupCount(b.groupReader)
-		}
-		b.groupReader = s.groups.Reader
-	}
-	for _, candidate := range b.results {
-		s.results.Add(candidate)
-	}
-	s.results.Compact()
 	if tier != nil {
 		// The conditions of a tier correlate, so the matcher's estimate can be far too low.
 		s.plan.MatchCount = max(s.plan.MatchCount, int(tier.sampledShare*float64(b.matchCount)))
@@ -152,10 +192,11 @@ func (b *boostedSearch) runRound(ctx context.Context, tier *factorTier, neighbor
 // findUnboostedNeighbors returns the nearest count matches, or none if every match must be measured instead.
 func (s *search) findUnboostedNeighbors(count int) ([]Candidate, error) {
 	request := *s.request
-	request.Limit, request.Grouping = count, nil
+	request.Limit, request.ExtraLimit, request.Grouping = count, 0, nil
 	unboosted := s.index.newSearch(s.Reader, &request)
 	unboosted.plan = s.plan
 	unboosted.plan.Limit = count
+	unboosted.startBounds()
 	step := unboosted.plan.PlanFirstStep()
 	if count == 0 || step.Method == planner.Collect {
 		return nil, nil

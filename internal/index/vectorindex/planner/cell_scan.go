@@ -41,6 +41,13 @@ func (s *Search) ComputeMissFactor() float64 {
 	return min(1, max(minPageShare, 1-s.SkippedShare))
 }
 
+// ComputeBoundMissFactor is ComputeMissFactor for the rows that their 1-bit bounds exclude. A longer scan does not find
+// those, so a higher effort also widens the bounds.
+func (s *Search) ComputeBoundMissFactor() float64 {
+	effort := max(1, s.getCellEffort())
+	return s.ComputeMissFactor() / (effort * effort)
+}
+
 // IsCellWorkSufficient reports whether a scan of cells that has Limit results may end. findings are the
 // nearest CountFindings rows that it has measured.
 func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
