@@ -31,6 +31,15 @@ type hit struct {
 	candidateIndex int
 	// vectorDistance is the distance from a search's embedding, without boosts.
 	vectorDistance float32
+	version        uint64
+}
+
+// collectorObserver lets a hybrid search evaluate the candidates of one ranking in the other. Its members may be nil.
+type collectorObserver struct {
+	// observeRecord receives each record that was read, with its rank in the index and its current one.
+	observeRecord func(candidate, current rank, base record.Record, stored *peerpb.StoredRecord)
+	// observeEditedKey receives each of peerpb.SearchResponse.EditedKeys.
+	observeEditedKey func(record.Key)
 }
 
 // collector finds the best records: it merges the candidates of several nodes,
@@ -38,6 +47,7 @@ type hit struct {
 // final. journal/query-validation.md explains the rules.
 type collector struct {
 	*session
+	collectorObserver
 	ranking ranking
 	// textFilter is the resolved "$text", or nil.
 	textFilter *request.TextQuery
@@ -224,10 +234,13 @@ func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) e
 	}
 	return c.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 		current, matches := c.ranking.rankRecord(keys[index], base, stored)
+		if c.observeRecord != nil {
+			c.observeRecord(c.takenCandidates[index], current, base, stored)
+		}
 		if matches && c.text.matchesFilter(c.textFilter, &base) {
 			c.distanceErrors.addRecord(c.takenCandidates[index], current.distance)
 			c.recordCopyDistance(c.takenCandidates[index], current.distance)
-			found := hit{rank: current, candidateIndex: c.takenCount - len(keys) + index}
+			found := hit{rank: current, candidateIndex: c.takenCount - len(keys) + index, version: base.Version}
 			found.vectorDistance = vector.RoundDistance(stored.PreciseDistance)
 			return c.insertHit(ctx, found, base, stored)
 		}

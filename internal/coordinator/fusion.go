@@ -1,160 +1,216 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-const (
-	// A record scores 1 / (fusionConstant + rank) in each ranking.
-	fusionConstant = 60
-	// The rankings have at least minFusionDepth records. While group_by leaves a page short, they grow by
-	// fusionDepthFactor, up to maxFusionDepth.
-	minFusionDepth, fusionDepthFactor, maxFusionDepth = 100, 4, 1600
-)
+// The rankings have at least minFusionDepth records. While group_by leaves a page short, they grow by
+// fusionDepthFactor, up to maxFusionDepth.
+const minFusionDepth, fusionDepthFactor, maxFusionDepth = 100, 4, 1600
 
-// fusedSources is indexed like fusedRecord.isRanked.
-var fusedSources = [...]rankedSource{textSource{}, vectorIndex: vectorSource{}}
-
-const vectorIndex = 1
-
-// fusedRecord is a record of at least one ranking. It has a heldRecord once it is validated.
-type fusedRecord struct {
-	hit
-	score       float64
-	isRanked    [len(fusedSources)]bool
-	isValidated bool
+// fusion fills a fusionTable from the indexes and the base store. The rankings hold no records, so that only those of
+// the page need memory, and those are read again. journal/reads-beside-edits.md explains the design.
+type fusion struct {
+	fusionTable
+	run searchRun
+	// editedKeys may have another version than the one that an index has ranked, and so may belong in the other ranking.
+	editedKeys map[record.Key]struct{}
+	// textScans describes the text ranking to the vector scans.
+	textScans *textScanSummary
+	// mayLackNeighbors is the last such result of collectVectorHits.
+	mayLackNeighbors bool
+	// chargedCount entries of records and editedKeys are charged to the request.
+	chargedCount int
 }
 
-// collectFusedPage ranks records by reciprocal rank. The rankings hold no records, so that only those of the page need
-// memory, and those are read again.
+// collectFusedPage ranks records by reciprocal rank.
 func (r searchRun) collectFusedPage(ctx context.Context, search *request.Search) (searchPage, error) {
-	usage := r.memory.getUsage()
-	for depth := max(minFusionDepth, search.Cursor.GetDepth()+search.K); ; depth *= fusionDepthFactor {
-		isDeepest := depth >= maxFusionDepth
-		fused, isTruncated, err := r.fuseRankings(ctx, search, min(depth, maxFusionDepth), isDeepest)
-		if err != nil {
+	usage, attempt := r.memory.getUsage(), *search
+	for depth := min(max(minFusionDepth, search.Cursor.GetDepth()+search.K), maxFusionDepth); ; r.memory.restoreUsage(usage) {
+		f := &fusion{fusionTable: newFusionTable(&attempt, r.text, depth), run: r, editedKeys: map[record.Key]struct{}{}}
+		switch selected, err := f.collectRecords(ctx); {
+		case err != nil:
 			return searchPage{}, err
+		case len(selected) < search.K && f.isTruncated() && depth < maxFusionDepth:
+			depth = min(depth*fusionDepthFactor, maxFusionDepth)
+		case len(selected) < search.K && f.mayLackNeighbors:
+			attempt.Exact = true
+		default:
+			return newFusedPage(search, selected), nil
 		}
-		selected, err := r.readFusedRecords(ctx, search, fused)
-		if err != nil || len(selected) == search.K || !isTruncated || isDeepest {
-			return newFusedPage(search, selected), err
-		}
-		r.memory.restoreUsage(usage)
 	}
 }
 
-// fuseRankings returns the best depth records of each source, by descending score. isTruncated says that a source may
-// have more. With addsPage, each ranking continues with the source's own page, which fills the fused page even if a
-// few groups have all the best records.
-func (r searchRun) fuseRankings(
-	ctx context.Context, search *request.Search, depth int, addsPage bool,
-) (fused []*fusedRecord, isTruncated bool, _ error) {
-	top := *search
-	top.K, top.Cursor, top.IgnoresGroupLimit = depth, nil, true
-	windows := []*request.Search{&top, search}
-	if !addsPage {
-		windows = windows[:1]
+// collectRecords returns the page. At the greatest depth, each ranking continues with the best records that the page
+// still has room for, so a few groups that have all the best records do not leave it short.
+func (f *fusion) collectRecords(ctx context.Context) ([]*fusedRecord, error) {
+	window := *f.search
+	window.K, window.Cursor, window.IgnoresGroupLimit = f.depth, nil, true
+	if _, err := f.extendRankings(ctx, &window); err != nil {
+		return nil, err
 	}
-	r.holdsOnlyRanks = true
-	usage, records := r.memory.getUsage(), map[record.Key]*fusedRecord{}
-	for i, source := range fusedSources {
-		rankCount := 0
-		for _, window := range windows {
-			hits, err := source.collectHits(ctx, r, window)
-			if err != nil {
-				return nil, false, err
-			}
-			r.memory.restoreUsage(usage)
-			isTruncated = isTruncated || len(hits) == window.K
-			for _, found := range hits {
-				if records[found.Key] == nil {
-					records[found.Key] = &fusedRecord{hit: found}
-					fused = append(fused, records[found.Key])
-				}
-				if ranked := records[found.Key]; !ranked.isRanked[i] {
-					rankCount++
-					ranked.isRanked[i], ranked.score = true, ranked.score+1/float64(fusionConstant+rankCount)
-				}
-			}
-		}
-	}
-	slices.SortFunc(fused, func(a, b *fusedRecord) int { return cmp.Or(cmp.Compare(b.score, a.score), a.Key.Compare(b.Key)) })
-	return fused, isTruncated, r.memory.charge(len(fused) * 2 * candidateBytes)
-}
-
-// selectFusedPage returns the first records that neither an earlier page nor the limit of their group excludes.
-func selectFusedPage(search *request.Search, fused []*fusedRecord) (selected []*fusedRecord) {
-	groupCounts := map[record.Group]int{}
-	for _, candidate := range fused {
-		group := candidate.group
-		isGroupFull := group != record.NoGroup && search.Cursor.GetGroupCount(group)+groupCounts[group] >= search.Grouping.Limit
-		if len(selected) < search.K && !isGroupFull && !search.Cursor.Excludes(candidate.Key, group) {
-			selected = append(selected, candidate)
-			groupCounts[group]++
-		}
-	}
-	return selected
-}
-
-// readFusedRecords returns the validated records of the page. One that has left its rankings since they were read is
-// replaced by the next.
-func (r searchRun) readFusedRecords(
-	ctx context.Context, search *request.Search, fused []*fusedRecord,
-) ([]*fusedRecord, error) {
-	var rankings [len(fusedSources)]ranking
-	for i, source := range fusedSources {
-		rankings[i] = source.newRanking(r, search)
-	}
-	for {
-		selected := selectFusedPage(search, fused)
-		unread := slices.DeleteFunc(slices.Clone(selected), func(candidate *fusedRecord) bool { return candidate.isValidated })
-		if len(unread) == 0 {
-			return selected, nil
-		}
-		read := newDistanceRead(search, r.withEmbedding)
-		read.assignments = r.assignments
-		for _, candidate := range unread {
-			read.keys = append(read.keys, candidate.Key)
-		}
-		err := r.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) (err error) {
-			candidate := unread[index]
-			if candidate.updateRanks(rankings, base, stored) && r.text.matchesFilter(search.TextFilter, &base) {
-				candidate.isValidated = true
-				candidate.heldRecord, err = r.holdRecord(ctx, base, stored)
-			}
-			return err
-		})
+	selected, err := f.readPage(ctx)
+	for mayHaveMore := f.depth == maxFusionDepth && f.isTruncated(); mayHaveMore && err == nil && len(selected) < f.search.K; {
+		f.isContinued = true
+		expectedCounts, err := f.extendRankings(ctx, f.search.SkipRecords(iterateGroups(selected)))
 		if err != nil {
 			return nil, err
 		}
-		fused = slices.DeleteFunc(fused, func(candidate *fusedRecord) bool {
-			return !candidate.isValidated && slices.Contains(unread, candidate)
-		})
-	}
-}
-
-// updateRanks reports whether the current version still belongs in one of its rankings, and takes its rank in the last.
-func (f *fusedRecord) updateRanks(rankings [len(fusedSources)]ranking, base record.Record, stored *peerpb.StoredRecord) bool {
-	for i, ranking := range rankings {
-		current, matches := ranking.rankRecord(f.Key, base, stored)
-		if f.isRanked[i] = f.isRanked[i] && matches; f.isRanked[i] {
-			f.rank, f.vectorDistance = current, vector.RoundDistance(stored.PreciseDistance)
+		for _, group := range iterateGroups(selected) {
+			expectedCounts[group]++
+		}
+		if selected, err = f.readPage(ctx); err != nil {
+			return nil, err
+		}
+		// Unless an edit has removed one, the page has gained all that the rankings offered.
+		for _, group := range iterateGroups(selected) {
+			expectedCounts[group]--
+		}
+		mayHaveMore = false
+		for _, missingCount := range expectedCounts {
+			mayHaveMore = mayHaveMore || missingCount > 0
 		}
 	}
-	return slices.Contains(f.isRanked[:], true)
+	return selected, err
+}
+
+// extendRankings adds the page of window to each ranking that is incomplete. It returns the most records of each group
+// that one of those pages has.
+func (f *fusion) extendRankings(ctx context.Context, window *request.Search) (groupCounts map[record.Group]int, _ error) {
+	groupCounts = map[record.Group]int{}
+	for i, collectHits := range [rankingCount]func(context.Context, *request.Search) ([]hit, error){
+		textIndex: f.collectTextHits, vectorIndex: f.collectVectorHits,
+	} {
+		if f.rankings[i].isComplete {
+			continue
+		}
+		usage := f.run.memory.getUsage()
+		hits, err := collectHits(ctx, window)
+		if err != nil {
+			return nil, err
+		}
+		f.run.memory.restoreUsage(usage)
+		f.rankings[i].extendTo(hits, window)
+		counts := map[record.Group]int{}
+		for _, found := range hits {
+			if isReplaced := f.addHit(i, found); isReplaced {
+				f.editedKeys[found.Key] = struct{}{}
+			}
+			counts[found.group]++
+			groupCounts[found.group] = max(groupCounts[found.group], counts[found.group])
+		}
+		if err := f.chargeEntries(); err != nil {
+			return nil, err
+		}
+	}
+	return groupCounts, f.readEditedRecords(ctx)
+}
+
+func (f *fusion) chargeEntries() error {
+	addedCount := len(f.records) + len(f.editedKeys) - f.chargedCount
+	f.chargedCount += addedCount
+	return f.run.memory.charge(addedCount * fusedRecordBytes)
+}
+
+// collectTextHits reads no embedding. Only a record whose score has changed needs its distance to keep its place.
+func (f *fusion) collectTextHits(ctx context.Context, window *request.Search) ([]hit, error) {
+	run := f.run
+	run.holdsOnlyRanks = true
+	run.observeRecord = func(candidate, current rank, _ record.Record, _ *peerpb.StoredRecord) {
+		if current.distance != candidate.distance && !window.IsExample(candidate.Key) {
+			f.editedKeys[candidate.Key] = struct{}{}
+		}
+	}
+	collector := run.newTextCollector(window)
+	err := collector.collect(ctx, run.assignments)
+	f.textScans = summarizeTextScans(window, collector)
+	return collector.hits, err
+}
+
+// collectVectorHits evaluates each record that it reads in both rankings.
+func (f *fusion) collectVectorHits(ctx context.Context, window *request.Search) (hits []hit, err error) {
+	run := f.run
+	run.holdsOnlyRanks, run.textScans = true, f.textScans
+	run.observeRecord = func(candidate, _ rank, base record.Record, stored *peerpb.StoredRecord) {
+		f.observeRecord(candidate.Key, &base, stored)
+	}
+	run.observeEditedKey = func(key record.Key) { f.editedKeys[key] = struct{}{} }
+	hits, f.mayLackNeighbors, err = run.collectVectorHits(ctx, window)
+	return hits, err
+}
+
+// readEditedRecords evaluates the records of editedKeys in both rankings, unless that was done.
+func (f *fusion) readEditedRecords(ctx context.Context) error {
+	read := newDistanceRead(f.search, false)
+	for key := range f.editedKeys {
+		if known := f.records[key]; known == nil || !known.isEvaluated {
+			read.keys = append(read.keys, key)
+		}
+	}
+	clear(f.editedKeys)
+	slices.SortFunc(read.keys, record.Key.Compare)
+	read.ignoresPayload = true
+	for read.keys = range slices.Chunk(read.keys, maxBatchSize) {
+		if err := f.readRecords(ctx, read, false); err != nil {
+			return err
+		}
+	}
+	return f.chargeEntries()
+}
+
+// readRecords replaces the records of read by their current versions.
+func (f *fusion) readRecords(ctx context.Context, read baseRead, holdsRecords bool) error {
+	for _, key := range read.keys {
+		delete(f.records, key)
+	}
+	read.assignments = f.run.assignments
+	return f.run.readRecords(ctx, read, func(index int, base record.Record, stored *peerpb.StoredRecord) (err error) {
+		current := f.evaluateRecord(read.keys[index], &base, stored)
+		if slices.Contains(current.matches[:], true) {
+			if f.records[current.key] = current; holdsRecords {
+				current.isHeld = true
+				current.held, err = f.run.holdRecord(ctx, base, stored)
+			}
+		}
+		return err
+	})
+}
+
+// readPage returns the page with its records. It fuses the rankings again after each read, which may find new versions.
+func (f *fusion) readPage(ctx context.Context) ([]*fusedRecord, error) {
+	for {
+		selected := f.selectPage()
+		for _, known := range f.records {
+			if known.isHeld && !known.isSelected {
+				f.run.releaseRecord(known.held)
+				known.held, known.isHeld = heldRecord{}, false
+			}
+		}
+		read := newDistanceRead(f.search, f.run.withEmbedding)
+		for _, known := range selected {
+			if !known.isHeld {
+				read.keys = append(read.keys, known.key)
+			}
+		}
+		if len(read.keys) == 0 {
+			return selected, nil
+		}
+		if err := f.readRecords(ctx, read, true); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func newFusedPage(search *request.Search, selected []*fusedRecord) searchPage {
 	page := searchPage{search: search, distances: make([]*float32, len(selected))}
 	for i, fused := range selected {
-		page.hits, page.scores = append(page.hits, fused.hit), append(page.scores, fused.score)
+		found := hit{rank: rank{Position: record.Position{Key: fused.key}, group: fused.group}, heldRecord: fused.held}
+		page.hits, page.scores = append(page.hits, found), append(page.scores, fused.score)
 		if fused.isRanked[vectorIndex] {
 			page.distances[i] = new(fused.vectorDistance)
 		}

@@ -49,6 +49,9 @@ type scanReply struct {
 	watermarks []*peerpb.Watermark
 	startToken []byte
 	profile    *lagboundv1.NodeProfile
+	// start is peerpb.SearchTextResponse.Start, and editedKeys is peerpb.SearchResponse.EditedKeys.
+	start      *peerpb.EditPosition
+	editedKeys []byte
 	// spareCount of the candidates do not count toward the limit.
 	spareCount int
 	// groupEnds holds the index of the last candidate of each group that the node has cut off.

@@ -34,6 +34,7 @@ func TestOnlyUnrankedSearchesBecomeExact(t *testing.T) {
 	}{
 		"ordinary":   {func(i int) float32 { return float32(10 + i) }, 0.01, 0, 10, false},
 		"stale":      {func(i int) float32 { return float32(10 + i) }, 0.01, 20, 112, false},
+		"many stale": {func(i int) float32 { return float32(10 + i) }, 0.01, 1000, 5000, false},
 		"duplicates": {func(i int) float32 { return float32(10 + max(min(i, 5), i-150)) }, 0, 0, 300, false},
 		"all tied":   {func(i int) float32 { return float32(10 + min(i, 5)) }, 0, 0, 15_000, true},
 		"noisy":      {func(i int) float32 { return float32(1000 + i) }, 20, 0, 300, false},

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
@@ -29,6 +30,7 @@ func (r textRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[
 		scores := response.Scores[:min(len(response.Scores), plan.maxLength)]
 		reply := scanReply{
 			scan: plan, startToken: response.StartToken, profile: response.Profile, candidates: make([]rank, len(scores)),
+			start: response.Start,
 		}
 		for i, score := range scores {
 			reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), -score
@@ -57,18 +59,57 @@ func (r textRanking) isResultFinal(last, frontier rank, _ readProgress) (bool, e
 // mayMisorder implements groupRanking.
 func (r textRanking) mayMisorder(_, _ rank, _ *distanceErrors) bool { return false }
 
-// textSource is the rankedSource of a search's text.
-type textSource struct{}
-
-func (textSource) newRanking(run searchRun, search *request.Search) ranking {
-	return textRanking{search, run.text}
-}
-
-func (textSource) collectHits(ctx context.Context, run searchRun, search *request.Search) ([]hit, error) {
-	ranking := textRanking{search, run.text}
-	collector := run.newCollector(search, ranking)
+// newTextCollector returns the collector for the resolved text of search.
+func (r searchRun) newTextCollector(search *request.Search) *collector {
+	ranking := textRanking{search, r.text}
+	collector := r.newCollector(search, ranking)
 	collector.firstBatchSize, collector.firstScanLimit = search.K, search.K+max(4, search.K/8)
 	collector.groups = newGroupLimiter(search, ranking, true)
-	err := collector.collect(ctx, run.assignments)
+	return collector
+}
+
+func (r searchRun) collectTextHits(ctx context.Context, search *request.Search) ([]hit, error) {
+	collector := r.newTextCollector(search)
+	err := collector.collect(ctx, r.assignments)
 	return collector.hits, err
+}
+
+// textScanSummary is what the vector scans of a hybrid search need to know of its text scans. It is immutable.
+type textScanSummary struct {
+	text     *peerpb.TextQuery
+	limit    int
+	minScore float64
+	// The scan of ranges[i] began at starts[i].
+	ranges [][]record.Range
+	starts []*peerpb.EditPosition
+}
+
+// summarizeTextScans takes a collector that has finished search.
+func summarizeTextScans(search *request.Search, finished *collector) *textScanSummary {
+	summary := &textScanSummary{text: search.Text.Resolution.Message, limit: search.Cursor.GetDepth() + search.K}
+	if len(finished.hits) == search.K {
+		summary.minScore = -finished.hits[search.K-1].distance
+	}
+	for i := range finished.sources {
+		summary.ranges = append(summary.ranges, finished.sources[i].Ranges)
+		summary.starts = append(summary.starts, finished.sources[i].start)
+	}
+	return summary
+}
+
+// newMessage describes the text ranking to a vector scan of ranges. It returns nil if s is nil.
+func (s *textScanSummary) newMessage(ranges []record.Range) *peerpb.TextRanking {
+	if s == nil {
+		return nil
+	}
+	message := &peerpb.TextRanking{Text: s.text, Limit: uint32(s.limit), MinScore: s.minScore}
+	for i, scanned := range s.ranges {
+		isOutside := func(keyRange record.Range) bool {
+			return !slices.ContainsFunc(scanned, func(other record.Range) bool { return other.Covers(keyRange) })
+		}
+		if !slices.ContainsFunc(ranges, isOutside) {
+			message.Start = s.starts[i]
+		}
+	}
+	return message
 }

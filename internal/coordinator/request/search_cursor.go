@@ -3,6 +3,7 @@ package request
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -72,6 +73,26 @@ func (c *SearchCursor) Excludes(key record.Key, group record.Group) bool {
 	}
 	_, isReturned := slices.BinarySearchFunc(c.keys, key, record.Key.Compare)
 	return isReturned || group != record.NoGroup && c.groupCounts[group] >= c.groupLimit
+}
+
+// SkipRecords returns the search for the rest of a page that has records so far. It has no cursor of its own to encode.
+func (s *Search) SkipRecords(records iter.Seq2[record.Key, record.Group]) *Search {
+	rest := *s
+	rest.Cursor = &SearchCursor{groupCounts: map[record.Group]int{}}
+	if s.Cursor != nil {
+		rest.Cursor.keys = slices.Clone(s.Cursor.keys)
+		maps.Copy(rest.Cursor.groupCounts, s.Cursor.groupCounts)
+	}
+	if s.Grouping != nil {
+		rest.Cursor.groupLimit = s.Grouping.Limit
+	}
+	for key, group := range records {
+		rest.Cursor.keys = append(rest.Cursor.keys, key)
+		rest.Cursor.groupCounts[group]++
+		rest.K--
+	}
+	slices.SortFunc(rest.Cursor.keys, record.Key.Compare)
+	return &rest
 }
 
 // parseGroupBy chooses a new seed, which the cursor of a later page replaces.

@@ -72,7 +72,9 @@ func (t *Table) GetEditPosition() (position EditPosition, _ error) {
 }
 
 // GetEditPosition returns the first edit that the reader has not examined.
-func (r *Reader) GetEditPosition() EditPosition { return EditPosition{r.table.Edits.id, r.editPosition} }
+func (r *Reader) GetEditPosition() EditPosition {
+	return EditPosition{r.table.Edits.id, r.editPosition}
+}
 
 // ConsumeEditsSince is ConsumeEdits from the position of an earlier read, so that several reads can act as one.
 // It also reports false if position is in another log.
