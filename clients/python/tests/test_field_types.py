@@ -72,3 +72,13 @@ def test_geo_points_are_filtered_and_sorted(client: Client) -> None:
     assert [record.id for record in records] == ["a", "c", "d", "b"]
     with pytest.raises(InvalidArgumentError, match="requires order_by to be a field name"):
         client.query(order_by=[nearest], descending=True)
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_narrow_floats_match_their_python_values(client: Client, dtype: type[np.float32]) -> None:
+    ratings = np.array([0.1, 3.3, 4.9], dtype)
+    client.put_many(["a", "b", "c"], fields=[{"rating": value} for value in ratings.tolist()])
+    client.put("d", fields={"rating": ratings[2]})
+    assert client.count({"rating": ratings[2]}) == 2
+    assert client.count({"rating": {"gte": ratings.min(), "lte": ratings.max()}}) == 4
+    assert client.preview_purge({"rating": {"not_in": ratings}}) == 0

@@ -36,6 +36,9 @@ Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
 _SCALAR_TYPES = (str, int, float, np.integer, np.floating, np.bool_)
 _PACKED_TYPES = (np.dtype("<f4"), np.dtype("<f2"))
+# These members take the shortest text of a float32. A node parses any other number as a float64,
+# so it needs the exact value, which is what Python's float gives.
+_SHORT_FLOAT_PATH = re.compile(r"(payload|embeddings?)\b")
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
@@ -176,7 +179,7 @@ def _convert_float(path: str, value: float | np.floating[Any]) -> object:
         return float(value)
     if value.itemsize > 4:
         raise InvalidArgumentError(f"{path} is a {value.dtype}: convert it with float or str")
-    return np.float32(value)
+    return np.float32(value) if _SHORT_FLOAT_PATH.match(path) else float(value)
 
 
 def _unwrap_object(path: str, value: object) -> object:
@@ -195,7 +198,8 @@ def _unwrap_object(path: str, value: object) -> object:
 def _convert_numpy(path: str, value: Any) -> object:  # noqa: ANN401
     names, kind = value.dtype.names, value.dtype.kind
     is_float32_array = type(value) is np.ndarray and kind == "f" and value.itemsize <= 4
-    if is_float32_array and value.ndim and np.isfinite(value).all():
+    is_short = is_float32_array and _SHORT_FLOAT_PATH.match(path)
+    if is_short and value.ndim and np.isfinite(value).all():
         # orjson prints the shortest digits, from a contiguous array in the native byte order.
         return value.astype(np.float32, order="C")
     if names and not value.ndim:
