@@ -264,13 +264,11 @@ func TestUpgradedClusterRefusesOutdatedNodes(t *testing.T) {
 
 	node.Binary = *previousBinary
 	c.Recorder.RecordOutdatedRun(node.Name, func() {
-		for _, start := range []struct{ directory, refusal string }{
-			{outdatedCopy, "its cluster allows no earlier one"}, {t.TempDir(), "runs release 0.6.0, expected at least 0.7.0"},
-		} {
+		for _, directory := range []string{outdatedCopy, t.TempDir()} {
 			node.kill()
 			node.removeData()
-			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(start.directory)))
-			node.requireRefusedAtStart(start.refusal)
+			require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
+			node.requireRefusedAtStart("runs release 0.6.0, expected at least 0.7.0")
 		}
 		node.kill()
 	})

@@ -33,6 +33,11 @@ func (d *Discoverer) ServeDiscover(_ context.Context, request *peerpb.DiscoverRe
 		PeerAddresses: slices.Concat(d.config.Join, d.addresses.listAddresses()),
 	}
 	if current := d.member.GetEncodedState(); current != nil {
+		if request.StateVersion != 0 {
+			if err := current.CheckBuildVersion(metadata.NewNode(request.Node)); err != nil {
+				return nil, err // The caller could not read the state.
+			}
+		}
 		incarnation := d.member.GetIdentity().Incarnation
 		response.ClusterId, response.IncarnationId, response.Predecessors =
 			current.ClusterID, incarnation.ID, incarnation.Predecessors

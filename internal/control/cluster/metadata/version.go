@@ -42,6 +42,11 @@ func (s *State) AllowsPreviousRelease() bool { return s.ClusterVersion == versio
 // The first update by this build ends that.
 func (s *State) IsBeforePreviousRelease() bool { return s.ClusterVersion < version.Previous }
 
+// CheckBuildVersion returns an error if node runs a release that is too old for s.
+func (s *State) CheckBuildVersion(node Node) error {
+	return checkBuildVersion(node, s.GetClusterVersion())
+}
+
 // checkBuildVersion returns an error if node cannot be a member of a cluster that has clusterVersion.
 func checkBuildVersion(node Node, clusterVersion version.Version) error {
 	if node.BuildVersion >= clusterVersion {
