@@ -3,10 +3,12 @@ package dataservice
 import (
 	"context"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
+	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
 // refreshPolicy replaces reports that are older than the replica's recovery, by which a write would be refused.
@@ -57,6 +59,37 @@ func (s *Service) waitForWrite(
 	result, refusal := s.waitForResult(ctx, write.GetRange(), proposal)
 	if refusal == nil {
 		result.DeferRemaining(statemachine.CountOperations(write))
+	} else if refusal.GetError().GetCode() == apierror.CapacityExceeded && write.HasIdempotencyKey() {
+		return s.readSavedResults(ctx, write, refusal)
 	}
 	return result, refusal
+}
+
+// readSavedResults answers the repeat of an applied write, which a shard without space cannot log again.
+// It returns refusal if no operation has been applied.
+func (s *Service) readSavedResults(
+	ctx context.Context, write *statemachine.Write, refusal *peerpb.Refusal,
+) (result statemachine.Result, _ *peerpb.Refusal) {
+	keyRange := write.GetRange()
+	replica, moved := s.findReplica(keyRange)
+	if moved != nil {
+		return result, moved
+	}
+	if _, err := replica.ReadBarrier(ctx); err != nil {
+		return result, s.refuse(keyRange, err)
+	}
+	state, hasSavedResult := replica.GetState(), false
+	if !state.Range.Covers(keyRange) {
+		return result, s.refuseRange(keyRange)
+	}
+	if err := s.config.Store.WithView(func(view *store.View) (err error) {
+		result, hasSavedResult, err = write.ReadSavedResults(view, state, apierror.FromProto(refusal.GetError()))
+		return err
+	}); err != nil {
+		return statemachine.Result{}, s.refuse(keyRange, err)
+	}
+	if !hasSavedResult {
+		return statemachine.Result{}, refusal
+	}
+	return result, nil
 }

@@ -36,6 +36,29 @@ func newPutCommand(t *testing.T) *statemachine.Write {
 	return machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "a"))
 }
 
+// R537
+func TestFullShardAnswersARepeatWithItsSavedResults(t *testing.T) {
+	const unlimited = 1 << 30
+	f := startWritableFixture(t)
+	write := func(ids ...string) *peerpb.ShardWriteResult {
+		message := &peerpb.ShardWrite{IdempotencyKey: make([]byte, record.KeySize)}
+		for _, id := range ids {
+			message.Operations = new(machinetest.NewOperation(record.Put, id)).Append(message.Operations)
+		}
+		response, err := f.service.Write(t.Context(), &peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{message}})
+		require.NoError(t, err)
+		return response.Results[0]
+	}
+	first := write("a")
+	require.Positive(t, first.Versions[0])
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{Serving: true, Window: unlimited}}})
+	require.Equal(t, apierror.CapacityExceeded, write("b").GetRefusal().GetError().GetCode())
+	repeated := write("a", "b")
+	require.Equal(t, []uint64{first.Versions[0], 0}, repeated.Versions)
+	require.Len(t, repeated.Errors, 1)
+	require.Equal(t, apierror.CapacityExceeded, repeated.Errors[0].Error.Code)
+}
+
 // completeUpgrade applies the first write of version 4, which skips versions because the fixture's records are older.
 func (f *splitFixture) completeUpgrade() {
 	header := statemachine.Header{Version: statemachine.Version4, ResultSeed: 1}

@@ -1,0 +1,33 @@
+package statemachine
+
+import (
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/storage/store"
+)
+
+// HasIdempotencyKey reports whether the write may have saved results.
+func (w *Write) HasIdempotencyKey() bool { return len(w.idempotencyKey) > 0 }
+
+// ReadSavedResults answers a write that cannot be logged, and changes nothing. An operation that its idempotency key has
+// applied gets that result, and any other one refusal. state is the shard's, and must be no newer than view.
+func (w *Write) ReadSavedResults(
+	view *store.View, state *store.ShardState, refusal *apierror.Error,
+) (result Result, hasSavedResult bool, _ error) {
+	history, err := (&transaction{view: view, state: state, transactionBuffers: &transactionBuffers{}}).loadHistory(w)
+	if err != nil {
+		return Result{}, false, err
+	}
+	for i := range w.operations {
+		saved, _ := history.saved.findResult(w.getOperationID(i))
+		if !saved.hasSucceeded() || history.checkReuse(i) != nil {
+			result.appendFailure(refusal)
+			continue
+		}
+		hasSavedResult = true
+		result.Versions, result.Found = append(result.Versions, saved.version), append(result.Found, saved.found)
+		if saved.hasDetail() {
+			result.Details = append(result.Details, OperationDetail{i, saved.isSkipped, saved.incremented})
+		}
+	}
+	return result, hasSavedResult, nil
+}
