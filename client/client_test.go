@@ -151,13 +151,6 @@ func TestSlowVerifyOutlivesTimeout(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestCreatePurgeIsNotRepeatedAfterUnknownOutcome(t *testing.T) {
-	node := (&fakeNode{store: newFakeStore()}).start(t)
-	_, err := newTestClient(t, Config{}, node.address).CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
-	require.Equal(t, OutcomeUnknown, GetCode(err))
-	require.EqualValues(t, 1, node.callCount.Load())
-}
-
 func TestErrorCarriesRetryDelayAndRequestCarriesToken(t *testing.T) {
 	node := (&fakeNode{store: newFakeStore(), onVerify: func(ctx context.Context) error {
 		return apierror.NewOverloaded(120*time.Millisecond, "%s", metadata.ValueFromIncomingContext(ctx, "authorization"))

@@ -56,7 +56,7 @@ func (c *Client) Suggest(ctx context.Context, request *lagboundv1.SuggestRequest
 
 // CreatePurge starts a durable job that deletes the records matching a filter. On expires_at or the
 // scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
-// It is not retried after OutcomeUnknown, which could start a second job.
+// Its attempts share an idempotency key, so they start one job.
 func (c *Client) CreatePurge(
 	ctx context.Context, request *lagboundv1.CreatePurgeRequest,
 ) (*lagboundv1.CreatePurgeResponse, error) {
@@ -67,7 +67,7 @@ func getJobPolicy(isDryRun bool) callPolicy {
 	if isDryRun {
 		return readPolicy
 	}
-	return callPolicy{kind: mutationCall, isAtMostOnce: true}
+	return callPolicy{kind: mutationCall}
 }
 
 // GetPurge reports the progress of a purge.

@@ -72,8 +72,7 @@ func readScenarios(t *testing.T) []retryScenario {
 
 func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 	policies := map[string]callPolicy{
-		"read": readPolicy, "mutation": {kind: mutationCall}, "at_most_once": {kind: mutationCall, isAtMostOnce: true},
-		"bulk": repeatablePolicy,
+		"read": readPolicy, "mutation": {kind: mutationCall}, "bulk": repeatablePolicy,
 	}
 	for _, scenario := range readScenarios(t) {
 		t.Run(scenario.Name, func(t *testing.T) {
@@ -146,8 +145,6 @@ func TestCallsPassTheSharedScenarios(t *testing.T) {
 			"Put":         func(c *Client) error { return getError(c.Put(ctx, &lagboundv1.PutRequest{Id: "a"})) },
 			"Delete":      func(c *Client) error { return getError(c.Delete(ctx, &lagboundv1.DeleteRequest{Id: "a"})) },
 			"CancelPurge": func(c *Client) error { return getError(c.CancelPurge(ctx, &lagboundv1.CancelPurgeRequest{})) },
-		},
-		"at_most_once": {
 			"CreatePurge": func(c *Client) error { return getError(c.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{})) },
 		},
 	}

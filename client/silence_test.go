@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,9 +46,17 @@ func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
 	require.ErrorContains(t, err, errEndpointSilent.Error())
 
 	client = newTestClient(t, Config{}, first.Addr().String(), second.Addr().String(), node.address)
-	_, err = client.CreatePurge(t.Context(), &lagboundv1.CreatePurgeRequest{})
-	require.ErrorContains(t, err, "leadership was lost")
-	require.EqualValues(t, 1, node.callCount.Load())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for node.callCount.Load() < 2 && concurrent.Sleep(ctx, minBackoff) {
+			continue
+		}
+		cancel()
+	}()
+	_, err = client.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{})
+	require.Equal(t, OutcomeUnknown, GetCode(err))
+	require.GreaterOrEqual(t, node.callCount.Load(), int64(2), "the node's unknown outcome is retried")
 }
 
 func TestCallReachesTheEndpointBetweenTwoSilentOnes(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 )
 
 // CreateUpdate starts a durable job that patches each record matching a filter once.
-// It is not retried after OutcomeUnknown, which could start a second job.
+// Its attempts share an idempotency key, so they start one job.
 func (c *Client) CreateUpdate(
 	ctx context.Context, request *lagboundv1.CreateUpdateRequest,
 ) (*lagboundv1.CreateUpdateResponse, error) {

@@ -7,6 +7,19 @@ import type { components } from "./build/lagbound.js";
 type ErrorBody = components["schemas"]["ErrorResponse"];
 
 const RETRYABLE_CODES: ErrorBody["error"]["code"][] = ["OVERLOADED", "UNAVAILABLE", "OUTCOME_UNKNOWN"];
+// A gateway's JSON error may look like a node's, so a code counts only with a status that a node gives it.
+const STATUSES_BY_CODE: Record<string, number[]> = {
+  INVALID_ARGUMENT: [400, 405, 413],
+  UNAUTHENTICATED: [401],
+  PERMISSION_DENIED: [403],
+  NOT_FOUND: [404],
+  VERSION_CONFLICT: [409],
+  CURSOR_EXPIRED: [410],
+  OVERLOADED: [429],
+  UNAVAILABLE: [428, 503],
+  OUTCOME_UNKNOWN: [504],
+  CAPACITY_EXCEEDED: [507],
+};
 const TIMEOUT_MS = 30_000;
 const MAX_DELAY_MS = 2_000;
 
@@ -20,11 +33,13 @@ export class LagboundError extends Error {
 /**
  * Repeats `send` until it succeeds, fails permanently or times out, and returns the response's body.
  * A write must send the same Idempotency-Key in each attempt, and every call must pass `signal` on.
+ * Once an attempt may have been applied, any failure has the code OUTCOME_UNKNOWN.
  */
 export async function callWithRetries<Body>(
   send: (signal: AbortSignal) => Promise<{ data?: Body; error?: ErrorBody; response: Response }>,
 ): Promise<Body> {
   const signal = AbortSignal.timeout(TIMEOUT_MS);
+  let mayBeApplied = false;
   for (let delayMs = 20; ; delayMs = Math.min(2 * delayMs, MAX_DELAY_MS)) {
     let cause: unknown;
     try {
@@ -32,14 +47,16 @@ export async function callWithRetries<Body>(
       if (data !== undefined) {
         return data;
       }
-      // The error page of a proxy has no code.
-      throw error?.error ? new LagboundError(error.error) : new Error(`HTTP status ${response.status}`);
+      const isFromNode = error?.error && STATUSES_BY_CODE[error.error.code]?.includes(response.status);
+      throw isFromNode ? new LagboundError(error.error) : new Error(`HTTP status ${response.status}`);
     } catch (error) {
       cause = error;
     }
     const failure = cause instanceof LagboundError ? cause.failure : undefined;
+    mayBeApplied ||= !failure || failure.code === "OUTCOME_UNKNOWN";
     if (signal.aborted || (failure && !RETRYABLE_CODES.includes(failure.code))) {
-      throw cause;
+      const message = `an attempt may have been applied, and the last one failed with ${cause}`;
+      throw mayBeApplied ? new LagboundError({ code: "OUTCOME_UNKNOWN", message }) : cause;
     }
     await sleep((failure?.retry_after_ms ?? 0) + Math.random() * delayMs);
   }

@@ -47,11 +47,11 @@ func (fakeCluster) PublishAndWait(context.Context, time.Duration) []metadata.Nod
 
 func (c fakeCluster) IsLeader() bool { return c.leader.Load() == uint64(c.self) }
 
-func (c fakeCluster) Update(_ context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
+func (c fakeCluster) Update(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := c.state.Load().Clone()
-	if err := mutate(next); err != nil {
+	if err := next.MutateOnce(ctx, mutate); err != nil {
 		return nil, err
 	}
 	next.Version++

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -39,7 +40,10 @@ func (c *Coordinator) previewJob(ctx context.Context, job purge.JobRequest) (uin
 func (c *Coordinator) createJob(
 	ctx context.Context, job purge.JobRequest, conditions map[string]*lagboundv1.Condition, message proto.Message,
 ) (string, error) {
-	callID, _ := request.ComputeAdminID(ctx, message) // It is 0 for an invalid key, which is ignored.
+	callID, err := request.ComputeAdminID(ctx, message)
+	if err != nil {
+		return "", err
+	}
 	ctx = inflight.WithCallID(ctx, callID)
 	// The client may have given up during the pause, and have written matching records since.
 	if !inflight.FindRecentPause(ctx).IsZero() {
@@ -47,10 +51,8 @@ func (c *Coordinator) createJob(
 		return "", apierror.New(apierror.Unavailable,
 			"this node was paused, so the request may be outdated; send it again if it still applies")
 	}
-	// The idempotency key deduplicates nothing, because the metadata does not keep the job's ID for a repeated attempt.
 	subject := metadata.PurgeSubjectPrefix + string(job.Filter.Encode()) + string(job.Patch)
-	ctx, err := c.newAdminContext(request.WithAdminKeys(ctx, nil), subject, message)
-	if err != nil {
+	if ctx, err = c.newAdminContext(ctx, subject, message); err != nil {
 		return "", err
 	}
 	if job.FilterJSON, err = formatFilter(conditions); err != nil {
@@ -77,7 +79,8 @@ func (c *Coordinator) callJob(
 // addJobStatus lists the running and the newest finished jobs.
 func addJobStatus(response *lagboundv1.StatusResponse, jobs []metadata.Purge) {
 	finishedCounts := map[string]int{}
-	for _, job := range slices.Backward(jobs) {
+	compareNewestFirst := func(a, b metadata.Purge) int { return cmp.Compare(b.ID, a.ID) }
+	for _, job := range slices.SortedFunc(slices.Values(jobs), compareNewestFirst) {
 		id, state, createdAt := strconv.FormatUint(job.ID, 10), purgeStates[job.State], purge.FormatCreationTime(&job)
 		if state != lagboundv1.PurgeState_PURGE_STATE_RUNNING {
 			if finishedCounts[job.GetKind()]++; finishedCounts[job.GetKind()] > maxListedFinishedJobs {

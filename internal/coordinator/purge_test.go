@@ -9,6 +9,9 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -94,11 +97,67 @@ func TestCancelPurgeEndsItInEveryShard(t *testing.T) {
 	})
 }
 
+// L523
+func TestAttemptsWithOneKeyStartOneJob(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		ctx := request.WithAdminKeys(t.Context(), []string{"first"})
+		message := &lagboundv1.CreatePurgeRequest{Filter: newPriceFilter(10), MaxCount: new(uint64(0))}
+		first, err := f.CreatePurge(ctx, message)
+		require.NoError(t, err)
+		f.waitForPurge(first.PurgeId, func(job *lagboundv1.GetPurgeResponse) bool {
+			return job.State == lagboundv1.PurgeState_PURGE_STATE_DONE
+		})
+		f.loadListings(10) // They exceed max_count, which must not hide the first attempt's outcome.
+		late, err := f.CreatePurge(ctx, message)
+		require.NoError(t, err)
+		require.Equal(t, first.PurgeId, late.PurgeId)
+
+		f.updateState(func(state *metadata.State) { state.Purges = nil })
+		_, err = f.CreatePurge(ctx, message)
+		requireCode(t, apierror.NotFound, err)
+		require.Empty(t, f.metadata.state.Load().Purges)
+
+		update := &lagboundv1.CreateUpdateRequest{Filter: newPriceFilter(10), Fields: newPut("", 1).Fields}
+		for range 2 {
+			_, err = f.CreateUpdate(ctx, update)
+			require.NoError(t, err)
+			require.Len(t, f.metadata.state.Load().Purges, 1)
+		}
+	})
+}
+
+// H362
+func TestWaitingUpdatesBlockNoPurge(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.metadata.leader.Store(0) // No job advances.
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Current })
+		update := &lagboundv1.CreateUpdateRequest{Filter: newPriceFilter(10), Fields: newPut("", 1).Fields}
+		for range 16 {
+			_, err := f.CreateUpdate(t.Context(), update)
+			require.NoError(t, err)
+		}
+		_, err := f.CreateUpdate(t.Context(), update)
+		requireCode(t, apierror.Overloaded, err)
+		for range 120 {
+			_, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: f.startPurge(1)})
+			require.NoError(t, err)
+		}
+		canceled, err := f.CancelUpdate(t.Context(), &lagboundv1.CancelUpdateRequest{UpdateId: "1"})
+		require.NoError(t, err, "the job that finished last is kept, although its ID is the lowest")
+		require.Equal(t, lagboundv1.PurgeState_PURGE_STATE_CANCELED, canceled.State)
+	})
+}
+
 func TestPurgeJobsAreBounded(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1)
 		f.metadata.leader.Store(0)
+		f.updateState(func(state *metadata.State) { state.ClusterVersion = version.Previous })
 		cancelPurge := func(id string) {
 			_, err := f.CancelPurge(t.Context(), &lagboundv1.CancelPurgeRequest{PurgeId: id})
 			require.NoError(t, err)
@@ -124,7 +183,7 @@ func TestPurgeJobsAreBounded(t *testing.T) {
 			cancelPurge(f.startPurge(1))
 		}
 		require.Len(t, f.metadata.state.Load().Purges, 100)
-		for _, id := range []string{"1", "999", "text", ""} {
+		for _, id := range []string{"2", "999", "text", ""} {
 			_, err := f.GetPurge(t.Context(), &lagboundv1.GetPurgeRequest{PurgeId: id})
 			requireCode(t, apierror.NotFound, err)
 		}

@@ -130,7 +130,7 @@ func TestPagingReturnsEachUnchangedRecordOnce(t *testing.T) {
 					for range 4 {
 						repriced, deleted := fmt.Sprint("m", random.IntN(400)), fmt.Sprint("m", random.IntN(400))
 						isChanged[repriced], isChanged[deleted] = true, true
-						f.mustWrite(newPut(repriced, random.Int64N(400)), newDelete(deleted))
+						f.mustWrite(newClearingPut(repriced, random.Int64N(400)), newDelete(deleted))
 					}
 				})
 				checkChanged := func(id string) bool { return isChanged[id] }

@@ -1,6 +1,7 @@
 """Retries and failover, through a proxy that injects faults in front of a real node."""
 
 import itertools
+import json
 import os
 import signal
 import socket
@@ -16,6 +17,13 @@ from conftest import Cluster
 import lagbound
 from lagbound import Client
 from lagbound._call_start import Instant
+
+GATEWAY_ERRORS = {
+    "numeric_code": (504, 504),
+    "foreign_code": (504, "GatewayTimeout"),
+    "code_of_another_status": (502, "UNAVAILABLE"),
+    "list_code": (500, ["INTERNAL"]),
+}
 
 
 class FaultProxy(ThreadingHTTPServer):
@@ -78,6 +86,9 @@ class FaultHandler(BaseHTTPRequestHandler):
             data = b'{"missing_ranges":[' + upper_half + b"]," + data[1:]
         if fault == "bad_gateway":
             status, data = 502, b"<html>"
+        if fault in GATEWAY_ERRORS:
+            status, code = GATEWAY_ERRORS[fault]
+            data = json.dumps({"error": {"code": code, "message": "no upstream"}}).encode()
         self.server.statuses.append(status)
         self.send_response(status)
         self.send_header("Content-Length", str(len(data)))
@@ -226,11 +237,22 @@ def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:
     assert raised.value.retry_after == 0.02
 
 
-def test_purge_is_not_repeated_after_lost_response(proxy: FaultProxy) -> None:
-    proxy.faults = ["overload", "drop_response", "forward"]
-    with Client(proxy.address) as proxied, pytest.raises(lagbound.OutcomeUnknownError):
-        proxied.create_purge({"seller": "nobody"})
-    assert len(proxy.client_ports) == 2
+def test_lost_response_starts_one_purge(client: Client, proxy: FaultProxy) -> None:
+    with Client(proxy.address) as proxied:
+        previous_id = proxied.create_purge({"seller": "nobody"})
+        proxy.faults = ["overload", "drop_response", "forward"]
+        assert int(proxied.create_purge({"seller": "nobody"})) == int(previous_id) + 1
+    assert proxy.faults == ["forward"]
+
+
+@pytest.mark.parametrize("fault", GATEWAY_ERRORS)
+def test_json_error_of_a_gateway_is_no_refusal(proxy: FaultProxy, fault: str) -> None:
+    with Client(proxy.address) as proxied:
+        proxied.put("counter", fields={"price": 0})
+        proxy.faults = [fault, "forward"]
+        proxied.patch("counter", increment={"price": 1})
+        assert proxy.faults == ["forward"]
+        assert proxied.get("counter").fields == {"price": 1}
 
 
 def test_every_attempt_of_a_write_has_its_date_and_key(proxy: FaultProxy) -> None:

@@ -18,10 +18,21 @@ from lagbound._transport import Affinity, Call, Policy
 from lagbound._writer import _MAX_WRITE_TIMEOUT
 
 FILE = json.loads((Path(__file__).parents[3] / "api/retry_scenarios.json").read_text())
+STATUSES = {
+    "INVALID_ARGUMENT": 400,
+    "UNAUTHENTICATED": 401,
+    "PERMISSION_DENIED": 403,
+    "NOT_FOUND": 404,
+    "VERSION_CONFLICT": 409,
+    "CURSOR_EXPIRED": 410,
+    "OVERLOADED": 429,
+    "UNAVAILABLE": 503,
+    "OUTCOME_UNKNOWN": 504,
+    "CAPACITY_EXCEEDED": 507,
+}
 POLICIES = {
     "read": Policy.READ,
     "mutation": Policy.IDEMPOTENT,
-    "at_most_once": Policy.AT_MOST_ONCE,
     "bulk": Policy.BULK,
 }
 CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
@@ -30,8 +41,8 @@ CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
         "put": lambda client: client.put("a"),
         "delete": lambda client: client.delete("a"),
         "clear_expiry": Client.clear_expiry,
+        "create_purge": lambda client: client.create_purge({"seller": "a"}),
     },
-    "at_most_once": {"create_purge": lambda client: client.create_purge({"seller": "a"})},
 }
 
 
@@ -51,7 +62,7 @@ def start_server(get_error: Callable[[], dict[str, Any] | None]) -> Iterator[str
             if (error := get_error()) and b'"delete"' in request:
                 body = {"results": [{"error": error}]}
             elif error:
-                status, body = 400, {"error": error}
+                status, body = STATUSES[error["code"]], {"error": error}
             self.send_response(status)
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())

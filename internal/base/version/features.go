@@ -8,4 +8,7 @@ type Feature struct {
 }
 
 // The features of Current. The next release deletes them, together with the code that runs while they are inactive.
-var ()
+var (
+	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
+	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
+)

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
@@ -23,6 +24,7 @@ import (
 )
 
 const (
+	// maxActiveJobs and maxFilterBytes apply to the purges alone, and to all jobs if an update is added.
 	maxActiveJobs   = 16
 	maxFinishedJobs = 100
 	// maxFilterBytes bounds the filters of all active jobs, which are in the metadata.
@@ -31,8 +33,8 @@ const (
 	MaxFilterJSONBytes = 4 << 10
 	// maxStepFilterBytes bounds the filters of all steps in progress. Each is copied into a call and into log entries.
 	maxStepFilterBytes = 2 * maxFilterBytes
-	// maxIDSpan is how many finished purges a shard remembers. A job may not fall
-	// further behind the newest, or shards would forget that they finished it.
+	// maxIDSpan is how many finished purges a shard remembers. Without version.RetainedJobs,
+	// a job may not fall further behind the newest, or a shard that has not begun it would take it for finished.
 	maxIDSpan = 64
 	// requestTimeout bounds the work that a client waits for.
 	requestTimeout = 10 * time.Second
@@ -114,7 +116,7 @@ func (r *JobRequest) GetEffectiveFilter(state *metadata.State) record.Filter {
 	return ExcludeNonExpiring(state, r.Filter)
 }
 
-// CreateJob stores a job durably, and returns its ID.
+// CreateJob stores a job durably, and returns its ID. All attempts with one metadata.WithRequestID get the same job.
 func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, error) {
 	encodedFilter := request.Filter.Encode()
 	if limit := maxFilterBytes - len(request.Patch); len(encodedFilter) > limit {
@@ -128,20 +130,31 @@ func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, er
 			return 0, apierror.From(err, apierror.Unavailable)
 		}
 	}
-	var job metadata.Purge
-	_, err := m.cluster.Update(ctx, func(state *metadata.State) (err error) {
+	var created metadata.Purge
+	state, err := m.cluster.Update(ctx, func(state *metadata.State) (err error) {
 		err = checkCutoffUnit(state, request.Filter, time.Now())
 		if err != nil && request.MaxCount == nil && len(request.Patch) == 0 {
 			return err
 		}
-		job, err = addJob(state, request.GetEffectiveFilter(state), request.FilterJSON, request.Patch)
+		if created, err = addJob(state, request.GetEffectiveFilter(state), request.FilterJSON, request.Patch); err == nil {
+			state.FindPurge(created.ID).RequestID = metadata.GetRequestID(ctx)
+		}
 		return err
 	})
 	if err != nil {
 		return 0, apierror.From(err, apierror.OutcomeUnknown)
 	}
-	m.logCreation(&job)
-	return job.ID, nil
+	// An attempt may have added its job to a state that another attempt then replaced.
+	for _, job := range slices.Backward(state.Purges) {
+		if job.RequestID == metadata.GetRequestID(ctx) {
+			if job.ID == created.ID {
+				m.logCreation(&job)
+			}
+			return job.ID, nil
+		}
+	}
+	return 0, apierror.New(apierror.NotFound,
+		"the idempotency key has already started this job, and the cluster no longer knows its ID; no job was started now")
 }
 
 func (m *Manager) logCreation(job *metadata.Purge) {
@@ -194,19 +207,22 @@ func appendJob(state *metadata.State, job metadata.Purge) {
 	state.Purges, state.NextPurgeID = append(state.Purges, job), job.ID+1
 }
 
+// checkCapacity never counts an update against a purge, because it may wait for the space that the purge frees.
 func checkCapacity(state *metadata.State, added metadata.Purge) error {
 	activeCount, filterBytes := 0, len(added.Filter)+len(added.Patch)
 	for _, job := range state.Purges {
 		if !isActive(&job) {
 			continue
 		}
-		if added.ID-job.ID >= maxIDSpan {
+		if added.ID-job.ID >= maxIDSpan && !state.IsActive(version.RetainedJobs) {
 			return apierror.NewOverloaded(time.Second,
 				"%s %d is still running after %d later ones, which is the limit: wait for it or cancel it",
 				job.GetKind(), job.ID, maxIDSpan-1)
 		}
-		activeCount++
-		filterBytes += len(job.Filter) + len(job.Patch)
+		if added.IsUpdate || !job.IsUpdate {
+			activeCount++
+			filterBytes += len(job.Filter) + len(job.Patch)
+		}
 	}
 	if activeCount >= maxActiveJobs {
 		return apierror.NewOverloaded(time.Second, "%d purges and updates are running, and the limit is %d",
@@ -231,7 +247,7 @@ func findJob(state *metadata.State, id JobID) (metadata.Purge, error) {
 		return *job, nil
 	}
 	return metadata.Purge{}, apierror.New(apierror.NotFound,
-		"%[1]s_id \"%[2]d\" names no %[1]s: only the newest %[3]d finished jobs are kept", id.Kind, id.Number, maxFinishedJobs)
+		"%[1]s_id \"%[2]d\" names no %[1]s: only the last %[3]d finished jobs are kept", id.Kind, id.Number, maxFinishedJobs)
 }
 
 // GetJob returns the current state of a job.
@@ -277,7 +293,7 @@ func (m *Manager) CancelJob(ctx context.Context, id JobID) (metadata.Purge, erro
 	if job, err = findJob(state, id); err != nil || !isActive(&job) {
 		return job, err
 	}
-	if state, err = m.runJob(ctx, job); err != nil {
+	if state, err = m.runJob(ctx, state, job); err != nil {
 		return job, apierror.New(apierror.OutcomeUnknown, "%s %d is being canceled, but may still change records: %s",
 			id.Kind, id.Number, apierror.From(err, apierror.Unavailable).Message)
 	}
@@ -288,15 +304,18 @@ func (m *Manager) CancelJob(ctx context.Context, id JobID) (metadata.Purge, erro
 func (m *Manager) updateActiveJob(ctx context.Context, id uint64, change func(*metadata.Purge)) (*metadata.State, error) {
 	return m.cluster.Update(ctx, func(state *metadata.State) error {
 		if job := state.FindPurge(id); job != nil && isActive(job) {
-			change(job)
-			dropOldestJobs(state)
+			if change(job); !isActive(job) {
+				retireJob(state, *job)
+			}
 		}
 		return nil
 	})
 }
 
-// dropOldestJobs keeps the newest maxFinishedJobs finished jobs.
-func dropOldestJobs(state *metadata.State) {
+// retireJob moves finished to the end of the list, and keeps the maxFinishedJobs jobs that finished last.
+func retireJob(state *metadata.State, finished metadata.Purge) {
+	state.Purges = slices.DeleteFunc(state.Purges, func(job metadata.Purge) bool { return job.ID == finished.ID })
+	state.Purges = append(state.Purges, finished)
 	excessCount := -maxFinishedJobs
 	for i := range state.Purges {
 		if !isActive(&state.Purges[i]) {

@@ -13,10 +13,10 @@ import (
 // minMillisecondTime is the year 5138 in Unix seconds, and 1973 in milliseconds.
 const minMillisecondTime = 100_000_000_000
 
-// checkMaxCount refuses a filter that matches more than request.MaxCount records now.
+// checkMaxCount refuses a filter that matches more than request.MaxCount records now, unless its job exists.
 func (m *Manager) checkMaxCount(ctx context.Context, request JobRequest) error {
 	state, err := m.refreshState(ctx, cluster.RefreshTimeout)
-	if err != nil {
+	if err != nil || state.HasRequest(ctx) {
 		return err
 	}
 	count, err := m.countByFilter(ctx, request.GetEffectiveFilter(state))

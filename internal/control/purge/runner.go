@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -31,7 +32,8 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 	runs := map[jobPhase]context.CancelFunc{}
 	for concurrent.WaitForTick(ctx, pollInterval) {
 		active := map[jobPhase]metadata.Purge{}
-		if state := m.cluster.GetState(); state != nil && m.cluster.IsLeader() {
+		state := m.cluster.GetState()
+		if state != nil && m.cluster.IsLeader() {
 			for _, job := range state.Purges {
 				if isActive(&job) {
 					active[jobPhase{job.ID, job.State}] = job
@@ -46,17 +48,17 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 		}
 		for phase, job := range active {
 			if runs[phase] == nil {
-				runs[phase] = m.startJob(ctx, job)
+				runs[phase] = m.startJob(ctx, state, job)
 			}
 		}
 	}
 }
 
-func (m *Manager) startJob(ctx context.Context, job metadata.Purge) context.CancelFunc {
+func (m *Manager) startJob(ctx context.Context, state *metadata.State, job metadata.Purge) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
 	m.tasks.Start(func(context.Context) {
 		for {
-			_, err := m.runJob(ctx, job)
+			_, err := m.runJob(ctx, state, job)
 			if err == nil || ctx.Err() != nil {
 				return
 			}
@@ -90,13 +92,13 @@ func (p *progress) sumCounts() (deletedCount, failedCount uint64) {
 }
 
 // runJob steps every shard until the job has ended there, then records its final
-// state and count. Several nodes may run one job at once.
-func (m *Manager) runJob(ctx context.Context, job metadata.Purge) (*metadata.State, error) {
+// state and count. Several nodes may run one job at once. state must list job.
+func (m *Manager) runJob(ctx context.Context, state *metadata.State, job metadata.Purge) (*metadata.State, error) {
 	counts := &progress{responses: map[uint64]*peerpb.StepPurgeResponse{}}
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { m.recordProgress(reportContext, job, counts) })
-	err := m.stepShards(ctx, job, counts)
+	err := m.stepShards(ctx, job, listEarlierActiveIDs(state, job.ID), counts)
 	stopReports()
 	reporter.Wait()
 	if err != nil {
@@ -113,12 +115,22 @@ func (m *Manager) runJob(ctx context.Context, job metadata.Purge) (*metadata.Sta
 	})
 }
 
-func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, counts *progress) error {
+// listEarlierActiveIDs returns peerpb.StepPurgeRequest.EarlierActiveIds for the job id.
+func listEarlierActiveIDs(state *metadata.State, id uint64) (ids []uint64) {
+	for _, job := range state.Purges {
+		if job.ID < id && isActive(&job) && state.IsActive(version.RetainedJobs) {
+			ids = append(ids, job.ID)
+		}
+	}
+	return ids
+}
+
+func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, earlierActiveIDs []uint64, counts *progress) error {
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
 		start := time.Now()
 		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
 			Range: peerpb.NewRange(keyRange), PurgeId: job.ID, Filter: job.Filter, Cancel: job.State == metadata.PurgeCanceling,
-			Patch: job.Patch,
+			Patch: job.Patch, EarlierActiveIds: earlierActiveIDs,
 		})
 		// A step may be refused after it has deleted records.
 		if response.GetDeletedCount()+response.GetFailedCount() > 0 {

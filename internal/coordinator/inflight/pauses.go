@@ -78,7 +78,7 @@ func FindRecentPause(ctx context.Context) time.Time {
 
 type callIDKey struct{}
 
-// WithCallID returns the context of an attempt that is sent only after all earlier ones with callID were refused.
+// WithCallID returns the context of an attempt that is sent only after all earlier ones with callID have ended.
 // The callID 0 identifies no call.
 func WithCallID(ctx context.Context, callID uint64) context.Context {
 	return context.WithValue(ctx, callIDKey{}, callID)

@@ -47,6 +47,17 @@ func TestLeaderDefersAllButTheFirstPartOfAWriteWithManyKeywords(t *testing.T) {
 	}
 }
 
+// H361
+func TestLeaderDividesTheKeysOfAnUpdateWithLongValues(t *testing.T) {
+	f, put := startKeywordFixture(t, 10<<10)
+	update := &statemachine.Purge{Keys: make([]record.Key, purgeBatchSize)}
+	require.Equal(t, purgeBatchSize, f.replica.CountFittingKeys(update), "a purge")
+	update.Patch = &record.Operation{Kind: record.Patch, Fields: put.Fields}
+	update.Keys = update.Keys[:f.replica.CountFittingKeys(update)]
+	require.NotEmpty(t, update.Keys)
+	require.Less(t, statemachine.ComputeFixedCost(update).MemoryBytes, uint64(10<<10))
+}
+
 func TestOneRestoredRecordMayExceedTheKeywordShareOfItsShard(t *testing.T) {
 	for _, test := range []struct {
 		keywordBytes uint64

@@ -37,6 +37,8 @@ const (
 	// resultSeedKind precedes Header.ResultSeed, which is no command.
 	resultSeedKind
 	updateKind
+	// activeJobsKind precedes Purge.EarlierActiveIDs, and then the job's own kind.
+	activeJobsKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -164,6 +166,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 			commands = append(commands, readPurge(&decoder))
 		case updateKind:
 			commands = append(commands, readUpdate(&decoder))
+		case activeJobsKind:
+			commands = append(commands, readJobWithActiveIDs(&decoder))
 		case restoreKind:
 			commands = append(commands, readRestore(&decoder))
 		case dropEmbeddingsKind:

@@ -36,6 +36,8 @@ type Purge struct {
 	Keys []record.Key
 	// Done ends the job in this shard. Later commands of the job do nothing.
 	Done bool
+	// EarlierActiveIDs has every job before ID that may still be active. It needs Version6 unless it is empty.
+	EarlierActiveIDs []uint64
 }
 
 // GetWeight implements Command.
@@ -45,10 +47,14 @@ func (p *Purge) GetWeight() uint64 {
 
 // GetSize implements Command.
 func (p *Purge) GetSize() int {
-	return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + p.getPatchBytes() + 32
+	return len(p.Keys)*record.KeySize + len(p.Filter.encoded) + p.getPatchBytes() + 4*len(p.EarlierActiveIDs) + 32
 }
 
 func (p *Purge) appendTo(buffer []byte) []byte {
+	if len(p.EarlierActiveIDs) > 0 {
+		buffer = binary.AppendUvarint(append(buffer, activeJobsKind), uint64(len(p.EarlierActiveIDs)))
+		buffer = wire.AppendUvarints(buffer, p.EarlierActiveIDs...)
+	}
 	if p.Patch == nil {
 		buffer = append(buffer, purgeKind)
 	} else {
@@ -68,6 +74,25 @@ func readPurge(decoder *wire.Decoder) *Purge {
 		purge.Keys = append(purge.Keys, record.ReadKey(decoder))
 	}
 	return purge
+}
+
+// readJobWithActiveIDs reads a command that begins with activeJobsKind.
+func readJobWithActiveIDs(decoder *wire.Decoder) (job *Purge) {
+	ids := make([]uint64, decoder.ReadCount())
+	for i := range ids {
+		ids[i] = decoder.ReadUvarint()
+	}
+	switch decoder.ReadUint8() {
+	case purgeKind:
+		job = readPurge(decoder)
+	case updateKind:
+		job = readUpdate(decoder)
+	default:
+		decoder.Fail()
+		return nil
+	}
+	job.EarlierActiveIDs = ids
+	return job
 }
 
 func (p *Purge) applyTo(t *transaction) (Result, error) {
@@ -96,7 +121,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 			continue
 		}
 		if t.isEntryFull() {
-			savePurge(t.state, progress)
+			p.saveProgress(t, progress)
 			return Result{Errors: []OperationError{{Index: i, Error: errDeferred}}}, nil
 		}
 		if err := t.accessRow(key); err != nil {
@@ -110,7 +135,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 			progress.DeletedCount++
 		default:
 			if shortage, err := p.patchMatch(t, target, &progress); shortage != nil || err != nil {
-				savePurge(t.state, progress)
+				p.saveProgress(t, progress)
 				return Result{Errors: []OperationError{{Index: i, Error: shortage}}}, err
 			}
 		}
@@ -122,7 +147,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	if progress.Done = p.Done; p.Done && len(filter) == 0 {
 		t.clearMarkers()
 	}
-	savePurge(t.state, progress)
+	p.saveProgress(t, progress)
 	return Result{}, nil
 }
 
@@ -135,7 +160,28 @@ func savePurge(state *store.ShardState, progress store.Purge) {
 	} else {
 		state.Purges = slices.Insert(state.Purges, i, progress)
 	}
-	for len(state.Purges) > maxFinishedPurges && state.Purges[0].Done {
-		state.PurgeFloor, state.Purges = state.Purges[0].ID, state.Purges[1:]
+}
+
+// saveProgress stores progress, and forgets the oldest jobs that have finished.
+func (p *Purge) saveProgress(t *transaction, progress store.Purge) {
+	state := t.state
+	savePurge(state, progress)
+	if t.header.Version < Version6 {
+		for len(state.Purges) > maxFinishedPurges && state.Purges[0].Done {
+			state.PurgeFloor, state.Purges = max(state.PurgeFloor, state.Purges[0].ID), state.Purges[1:]
+		}
+		return
 	}
+	// An active job keeps its counts, and one that has not begun here must not fall below the floor.
+	for _, id := range p.EarlierActiveIDs {
+		savePurge(state, state.GetPurge(id))
+	}
+	excessCount := len(state.Purges) - maxFinishedPurges
+	state.Purges = slices.DeleteFunc(state.Purges, func(job store.Purge) bool {
+		if excessCount <= 0 || job.ID >= p.ID || slices.Contains(p.EarlierActiveIDs, job.ID) {
+			return false
+		}
+		excessCount, state.PurgeFloor = excessCount-1, max(state.PurgeFloor, job.ID)
+		return true
+	})
 }

@@ -30,6 +30,9 @@ func readUpdate(decoder *wire.Decoder) *Purge {
 }
 
 func (p *Purge) getRequiredVersion() uint8 {
+	if len(p.EarlierActiveIDs) > 0 {
+		return Version6
+	}
 	if p.Patch != nil {
 		return Version5
 	}

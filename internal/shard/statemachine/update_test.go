@@ -45,6 +45,30 @@ func TestRepeatedUpdateCommandPatchesOnce(t *testing.T) {
 	require.EqualValues(t, 7, stored.SourceVersion)
 }
 
+// H362
+func TestShardRemembersActiveJobsBehindAnyNumberOfLaterOnes(t *testing.T) {
+	s := newMarkerShard(t)
+	s.header.Version = statemachine.Version6
+	finished := newUpdate(s, 10, "hidden")
+	notBegun := *finished
+	finished.Done, notBegun.ID, notBegun.EarlierActiveIDs = true, 2, []uint64{1}
+	s.apply(finished)
+	for id := uint64(3); id < 200; id++ {
+		s.apply(&statemachine.Purge{ID: id, Filter: finished.Filter, Done: true, EarlierActiveIDs: []uint64{1, 2}})
+		require.LessOrEqual(t, len(s.state.Purges), 64)
+	}
+	require.EqualValues(t, 10, s.state.GetPurge(1).DeletedCount)
+	require.True(t, s.state.GetPurge(3).Done)
+	s.apply(&notBegun)
+	require.EqualValues(t, 10, s.state.GetPurge(2).DeletedCount)
+
+	for id := uint64(200); id < 202; id++ {
+		s.apply(&statemachine.Purge{ID: id, Filter: finished.Filter, Done: true})
+	}
+	require.Greater(t, s.state.Purges[0].ID, uint64(100))
+	require.True(t, s.state.GetPurge(2).Done && s.state.GetPurge(100).Done)
+}
+
 func TestUpdateWaitsForCapacityAndCountsOversizedRecords(t *testing.T) {
 	s := newMarkerShard(t)
 	update := newUpdate(s, 100, strings.Repeat("x", record.MaxFieldsBytes/2))

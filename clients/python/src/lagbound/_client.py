@@ -419,9 +419,9 @@ class Client(Updates):
         """Start deleting every record that matches `filter`, and return the purge's id.
 
         It raises InvalidArgumentError, and deletes nothing, if more than `max_count` records match.
-        It is not retried after an unknown outcome, which could start a second purge.
+        Its attempts share an idempotency key, so they start one purge.
         """
-        response = self._post("/v1/purges", Policy.AT_MOST_ONCE, filter=filter, max_count=max_count)
+        response = self._post("/v1/purges", Policy.IDEMPOTENT, filter=filter, max_count=max_count)
         return str(response["purge_id"])
 
     def _call_purge(self, method: str, purge_id: str, policy: Policy) -> Purge:

@@ -86,6 +86,18 @@ class CursorExpiredError(LagboundError):
 
 
 _CLASSES_BY_CODE = {subclass.code: subclass for subclass in LagboundError.__subclasses__()}
+_STATUSES_BY_CODE = {
+    InvalidArgumentError.code: (400, 405, 413),
+    UnauthenticatedError.code: (401,),
+    PermissionDeniedError.code: (403,),
+    NotFoundError.code: (404,),
+    VersionConflictError.code: (409,),
+    CursorExpiredError.code: (410,),
+    OverloadedError.code: (429,),
+    UnavailableError.code: (428, 503),
+    OutcomeUnknownError.code: (504,),
+    CapacityExceededError.code: (507,),
+}
 
 
 @dataclass(slots=True)
@@ -118,6 +130,13 @@ class BatchError(LagboundError):
 
     def __reduce__(self) -> tuple[type["BatchError"], tuple[list[WriteResult]]]:
         return BatchError, (self.results,)
+
+
+def is_node_error(status: int, error: object) -> bool:
+    """Report whether a node sends the member `error` with `status`. Gateways have similar ones."""
+    if not isinstance(error, dict) or "message" not in error:
+        return False
+    return status in _STATUSES_BY_CODE.get(str(error.get("code")), ())
 
 
 def decode_error(error: Mapping[str, Any]) -> LagboundError:

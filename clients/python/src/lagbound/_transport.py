@@ -23,6 +23,7 @@ from lagbound._errors import (
     UnauthenticatedError,
     UnavailableError,
     decode_error,
+    is_node_error,
     mark_unknown,
 )
 from lagbound._retry import Outcome, RetryState, compute_next_action
@@ -45,8 +46,6 @@ class Policy(enum.Enum):
     """A lost response is an unknown outcome, and a retry is safe."""
     BULK = enum.auto()
     """Like IDEMPOTENT, but a refusal is only backpressure, so the retry budget does not apply."""
-    AT_MOST_ONCE = enum.auto()
-    """There is no retry after an unknown outcome."""
     LONG_RUNNING = enum.auto()
     """A read whose response may take any time."""
 
@@ -80,7 +79,7 @@ def _decode_response(
     if isinstance(body, dict):
         if status == 200:
             return body
-        if isinstance(body.get("error"), dict) and {"code", "message"} <= body["error"].keys():
+        if is_node_error(status, body.get("error")):
             raise decode_error(body["error"])
     message = f"endpoint {url} returned HTTP {status} with {data[:100]!r}, expected Lagbound's JSON"
     if 300 <= status < 500 and status not in (408, 429):
@@ -121,7 +120,6 @@ class Transport:
         self._initial_states = {
             policy: RetryState(
                 is_mutation=policy not in (Policy.READ, Policy.LONG_RUNNING),
-                is_at_most_once=policy is Policy.AT_MOST_ONCE,
                 is_routed=False,
                 timeout=timeouts.total,
                 connect_timeout=timeouts.connect,
@@ -189,9 +187,6 @@ class Transport:
             while True:
                 connect_timeout = call.get_attempt_timeout() if monitored_timeout else timeout
                 connection = endpoint.acquire_connection(connect_timeout)
-                if call.state.is_at_most_once:
-                    # A request that cannot be repeated gets all the time.
-                    timeout = self.timeouts.total
                 if write_start:
                     all_headers[CALL_START_HEADER] = readings.format_header(write_start)
                 status, data, cluster_id, successor_id = endpoint.send_request(

@@ -52,11 +52,11 @@ class Updates(Administration):
         """Start patching each match of `filter` once, and return the update's id. None clears.
 
         It raises InvalidArgumentError, and changes nothing, if more than `max_count` records match.
-        It is not retried after an unknown outcome, which could start a second update.
+        Its attempts share an idempotency key, so they start one update.
         """
         patch = convert_fields(fields)
         response = self._post(
-            "/v1/updates", Policy.AT_MOST_ONCE, filter=filter, fields=patch, max_count=max_count
+            "/v1/updates", Policy.IDEMPOTENT, filter=filter, fields=patch, max_count=max_count
         )
         return str(response["update_id"])
 

@@ -66,6 +66,12 @@ func DiscardUnorderedHistory(ctx context.Context, learnedAt *time.Time) context.
 	return context.WithValue(ctx, requestKey{}, requestAttempt{id: attempt.id})
 }
 
+// GetRequestID returns the ID that WithRequestID gave ctx, or 0.
+func GetRequestID(ctx context.Context) uint64 {
+	attempt, _ := ctx.Value(requestKey{}).(requestAttempt)
+	return attempt.id
+}
+
 // HasRequest reports whether s has recorded the request that WithRequestID gave ctx.
 func (s *State) HasRequest(ctx context.Context) bool {
 	attempt, hasID := ctx.Value(requestKey{}).(requestAttempt)

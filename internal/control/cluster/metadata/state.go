@@ -111,7 +111,7 @@ type Purge struct {
 	Filter       []byte     `json:"filter,omitempty"`
 	State        PurgeState `json:"state"`
 	DeletedCount uint64     `json:"deleted_count"`
-	// FilterJSON and CreatedAt, in Unix seconds, only describe the job. An update by release 0.5.0 drops them.
+	// FilterJSON and CreatedAt, in Unix seconds, only describe the job. A job of release 0.5.0 lacks them.
 	FilterJSON string `json:"filter_json,omitempty"`
 	CreatedAt  int64  `json:"created_at,omitempty"`
 	// In an update, DeletedCount counts the patched records, and FailedCount those that the patch would make too large.
@@ -119,6 +119,8 @@ type Purge struct {
 	// Patch is an encoded record.Operation, which is never modified. Only an active update has it.
 	Patch       []byte `json:"patch,omitempty"`
 	FailedCount uint64 `json:"failed_count,omitempty"`
+	// RequestID is that of the request which created the job, or 0. An update by release 0.6.0 drops it.
+	RequestID uint64 `json:"request_id,omitempty"`
 }
 
 // GetKind returns "purge" or "update".
