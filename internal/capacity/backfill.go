@@ -40,3 +40,23 @@ func (l Limits) ComputeRetryBytes(valueBytes int64, isInUse bool) int64 {
 func (l Limits) ComputeUnmeasuredRetryBytes() int64 {
 	return l.KeywordBytesAvailable + l.getBackfillReserveBytes()/2
 }
+
+// GetReplacementRoom returns the memory that an index may take while the one that it replaces answers reads.
+// Such a build is never urgent, so it leaves more to writes than a new field does.
+func (l Limits) GetReplacementRoom() int64 {
+	return max(l.KeywordBytesAvailable-l.ComputeReplacementRetryBytes(0), 0)
+}
+
+// ComputeReplacementRetryBytes is ComputeRetryBytes for the index of GetReplacementRoom.
+func (l Limits) ComputeReplacementRetryBytes(indexBytes int64) int64 {
+	return indexBytes + l.ReplacementReserveBytes*3/2
+}
+
+// MustSuspendReplacement is MustSuspendBackfill for the index of GetReplacementRoom. One that is complete may be about
+// to answer reads, so it stays until the node is full.
+func (l Limits) MustSuspendReplacement(isComplete bool) bool {
+	if isComplete {
+		return l.KeywordBytesAvailable < l.KeywordReserveBytes
+	}
+	return l.KeywordBytesAvailable < l.ReplacementReserveBytes
+}

@@ -3,6 +3,9 @@ package capacity
 // restoreLoanPercent of the budget covers the records that release 0.3.0 held beyond the capacity without caches.
 const restoreLoanPercent = 1
 
+// The fullest shard reaches its limit while less than one part in shardDeviationDivisor of the budget is free.
+const shardDeviationDivisor = 64
+
 // Limits is the room that an index offers to writes.
 type Limits struct {
 	// RecordCapacity is the number of records that fit in the budget with the slack for tombstones, the present
@@ -15,6 +18,9 @@ type Limits struct {
 	ExcessBytes int64
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new values.
 	KeywordReserveBytes int64
+	// ReplacementReserveBytes is what the second copy of an index must leave for writes. It exceeds
+	// KeywordReserveBytes by the deviation of a shard's size from its share.
+	ReplacementReserveBytes int64
 	// UsedKeywordBytes is the size of the present values. RowBytes is what RecordCapacity allows for each
 	// further row, apart from those.
 	UsedKeywordBytes, RowBytes int64
@@ -41,6 +47,8 @@ func (m *Model) computePresentLimits(withheldBytes int64) Limits {
 		ExcessBytes:           max(0, -freeBytes-m.ComputeUnassignedBytes(NoCaches)),
 		KeywordReserveBytes:   reserveBytes,
 		RowBytes:              m.estimateRowBytes(),
+
+		ReplacementReserveBytes: reserveBytes + m.BudgetBytes/shardDeviationDivisor,
 	}
 	for i := range m.Footprints {
 		limits.UsedKeywordBytes += m.Footprints[i].LiveValueBytes

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -10,6 +11,9 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
+
+var errTextFieldRemoval = errors.New("a dropped field is being removed from the text index on this node; " +
+	"counts and facets with a text wait for that, and searches and queries do not")
 
 // textKind is a component.Kind that resolves its parameters only in Open, which can report an error.
 type textKind struct{ *record.TextIndex }
@@ -34,7 +38,7 @@ func appendTextDefinitions(definitions []component.Definition, schema *record.Sc
 // EstimateTextIndex returns the memory of another text index that is as large as the one which answers reads, and what
 // is free for it. That includes the memory of an unfinished one, which it replaces.
 func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availableBytes int64, err error) {
-	availableBytes = x.GetStats().GetBackfillRoom()
+	limits := x.GetStats().Limits
 	fieldCount := 0
 	for _, textIndex := range schema.ListTextIndexes() {
 		fieldCount = max(fieldCount, len(textIndex.Fields))
@@ -43,15 +47,55 @@ func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availab
 		fixedBytes := textindex.EstimateFixedBytes(x.config.Budget.Limit(), x.table.GetRowLimit(), fieldCount)
 		requiredBytes = fixedBytes
 		for _, m := range x.listCurrentMembers() {
+			if m.PartID != record.TextPart {
+				continue
+			}
+			footprint := m.GetFootprint()
+			size := footprint.EstimateArrayBytes(x.table.GetRowLimit(), 0) + footprint.ValueBytes + footprint.RebuildBytes -
+				footprint.FreeValueBytes
 			if schema.Text.Index != nil && m.ID == schema.Text.Index.ID {
-				requiredBytes += m.GetFootprint().LiveValueBytes
-			} else if m.PartID == record.TextPart {
-				availableBytes += fixedBytes + m.GetFootprint().ValueBytes
+				requiredBytes = max(requiredBytes, size)
+			} else {
+				limits.KeywordBytesAvailable += size
 			}
 		}
 		return nil
 	})
-	return requiredBytes, availableBytes, err
+	if schema.Text.Index == nil {
+		return requiredBytes, limits.GetBackfillRoom(), err
+	}
+	return requiredBytes, limits.GetReplacementRoom(), err
+}
+
+// ListOutdatedKeys makes the text index of schema omit its dropped fields. It returns the keys of up to limit rows that
+// still have one of those, which FillRows removes. It is a writer method.
+func (x *Index) ListOutdatedKeys(schema *record.Schema, limit int) (keys []record.Key, err error) {
+	textIndex := schema.Text.Index
+	if textIndex == nil || textIndex.Omitted == 0 {
+		return nil, nil
+	}
+	for _, m := range x.listCurrentMembers() {
+		if text, ok := m.Component.(*textcomponent.Component); ok && m.ID == textIndex.ID {
+			text.OmitFields(textIndex.Omitted)
+			return text.ListOutdatedKeys(limit)
+		}
+	}
+	return nil, nil
+}
+
+// CheckTextMatches returns an error while the text index of schema may match a row by a dropped field. Only a reader that
+// checks each match against its record can then use it.
+func (x *Index) CheckTextMatches(schema *record.Schema) error {
+	textIndex := schema.Text.Index
+	if textIndex == nil || textIndex.Omitted == 0 {
+		return nil
+	}
+	return x.UseText(textIndex.ID, func(text *textcomponent.Component) error {
+		if !text.HasRemoved(textIndex.Omitted) {
+			return errTextFieldRemoval
+		}
+		return nil
+	})
 }
 
 // UseText is UseComponent for a text index.

@@ -50,7 +50,7 @@ type Field struct {
 func (f Field) GetTypeName() string { return cmp.Or(string(f.LogicalType), f.Type.String()) }
 
 // Schema describes every record of a cluster. It is immutable once shared. A copy is modified by replacing its
-// slices and pointers, apart from Fields.
+// slices, maps and pointers, apart from Fields.
 type Schema struct {
 	// Dimensions and Metric are those of the EmbeddingPart, or 0 if that is not declared. Embeddings has the others.
 	Dimensions int             `json:"dimensions"`
@@ -68,6 +68,9 @@ type Schema struct {
 	// one. Both kinds are stored like the others, but cannot be queried.
 	Building FieldSet `json:"building,omitempty"`
 	Dropped  FieldSet `json:"dropped,omitempty"`
+	// AddCounts has the number of times that a field's index was added again after a drop. From it, a node learns that it
+	// has missed both, and so that admission has not kept the field's values within its memory.
+	AddCounts map[FieldID]uint32 `json:"add_counts,omitempty"`
 	// BuildingComponents holds the indexes of parts that the nodes are filling, and that no read uses yet.
 	BuildingComponents []ComponentID `json:"building_components,omitempty"`
 	Text               TextSettings  `json:"text,omitzero"`

@@ -23,10 +23,51 @@ type TextIndex struct {
 	// Analyzer is TextSettings.Analyzer.
 	Analyzer string  `json:"analyzer,omitempty"`
 	Fields   []Field `json:"fields"`
+	// Omitted has those of Fields that were dropped since the build. The nodes remove them from the index in place, which
+	// needs no memory for a second one. It is the only member that differs between values with the same ID, and only grows.
+	Omitted FieldSet `json:"omitted,omitempty"`
+}
+
+// ListFields returns Fields without Omitted. t may be nil.
+func (t *TextIndex) ListFields() []Field {
+	if t == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Fields), func(field Field) bool { return t.Omitted.Contains(field.ID) })
+}
+
+// HasField reports whether the field id is in ListFields. t may be nil.
+func (t *TextIndex) HasField(id FieldID) bool {
+	return t != nil && !t.Omitted.Contains(id) && CollectFieldIDs(t.Fields).Contains(id)
 }
 
 func (t *TextIndex) hasParametersOf(other *TextIndex) bool {
-	return t != nil && t.Analyzer == other.Analyzer && slices.Equal(t.Fields, other.Fields)
+	return t != nil && t.Analyzer == other.Analyzer && slices.Equal(t.ListFields(), other.Fields)
+}
+
+// GetTextReplacement returns NextIndex if Index answers reads meanwhile, and otherwise nil.
+func (s *Schema) GetTextReplacement() *TextIndex {
+	if s.Text.Index == nil {
+		return nil
+	}
+	return s.Text.NextIndex
+}
+
+// HasDroppedTextFields reports whether the text index still answers for a field in Dropped.
+func (s *Schema) HasDroppedTextFields() bool {
+	return CollectFieldIDs(s.Text.Index.ListFields())&s.Dropped != 0
+}
+
+// OmitDroppedTextFields is PlanTextIndex, after it has made the text index omit the fields in Dropped.
+func (s *Schema) OmitDroppedTextFields() {
+	if s.HasDroppedTextFields() {
+		reduced := *s.Text.Index
+		reduced.Omitted |= CollectFieldIDs(reduced.Fields) & s.Dropped
+		if s.Text.Index = &reduced; len(reduced.ListFields()) == 0 {
+			s.Text.Index = nil
+		}
+	}
+	s.PlanTextIndex()
 }
 
 // ListTextIndexes returns those of Index and NextIndex that exist.
@@ -43,7 +84,7 @@ func (s *Schema) PlanTextIndex() {
 			declared.Fields = append(declared.Fields, field)
 		}
 	}
-	if s.Text.NextIndex.hasParametersOf(declared) {
+	if s.Text.NextIndex.hasParametersOf(declared) && !s.Text.Index.hasParametersOf(declared) {
 		return
 	}
 	if abandoned := s.Text.NextIndex; abandoned != nil {

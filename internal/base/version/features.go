@@ -11,4 +11,10 @@ type Feature struct {
 var (
 	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
 	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
+
+	// OmittedTextFields removes a dropped field from the text index in place.
+	OmittedTextFields = Feature{"the drop of one of several text fields", Current}
+
+	// AddCounts tells a node that an index was dropped and added again.
+	AddCounts = Feature{"counts of repeated indexes", Current}
 )

@@ -28,12 +28,13 @@ func (m *Manager) AddEmbedding(ctx context.Context, embedding record.EmbeddingSp
 		}
 		previous := state.Clone()
 		added, err := state.Schema.AddEmbedding(embedding)
-		switch {
-		case err != nil:
+		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
-		case state.Schema.IsBuilding():
-			return newBuildLimitError()
-		case previous.Schema.DropCount > 0 && !m.waitForAdoption(ctx, previous, reports.refusesDroppedEmbeddings):
+		}
+		if err := m.checkBuildLimit(ctx, previous); err != nil {
+			return err
+		}
+		if previous.Schema.DropCount > 0 && !m.waitForAdoption(ctx, previous, reports.refusesDroppedEmbeddings) {
 			// A node with an older schema could otherwise store a write to this name as the dropped embedding.
 			return apierror.New(apierror.Unavailable, "some shard has yet to commit the previous drop of an embedding")
 		}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
@@ -84,9 +86,14 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 		if err != nil || wasDeclared && !schema.Dropped.Contains(field.ID) {
 			return err
 		}
-		// Each estimate counts on the memory that earlier indexes leave.
-		if schema.IsBuilding() {
-			return newBuildLimitError()
+		if err := m.checkBuildLimit(ctx, state); err != nil {
+			return err
+		}
+		if wasDeclared && state.CheckActive(version.AddCounts) == nil {
+			counts := map[record.FieldID]uint32{}
+			maps.Copy(counts, schema.AddCounts)
+			counts[field.ID]++
+			schema.AddCounts = counts
 		}
 		schema.Building, schema.Dropped = record.NewFieldSet(field.ID), schema.Dropped&^record.NewFieldSet(field.ID)
 		return m.checkMemory(ctx, state, field)
@@ -192,7 +199,12 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 		}
 		state.Schema.Dropped |= record.NewFieldSet(field.ID)
 		state.Schema.Building &^= record.NewFieldSet(field.ID)
-		state.Schema.PlanTextIndex()
+		if field.LogicalType != record.Text {
+			return nil
+		}
+		if state.Schema.OmitDroppedTextFields(); state.Schema.Text.Index != nil && state.Schema.Text.Index.Omitted != 0 {
+			return state.CheckActive(version.OmittedTextFields)
+		}
 		return nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
@@ -116,6 +117,10 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 		if polled == nil || !polled.Schema.IsBuilding() || !m.cluster.IsLeader() {
 			continue
 		}
+		if polled.Schema.HasDroppedTextFields() && polled.CheckActive(version.OmittedTextFields) == nil {
+			m.omitDroppedTextFields(ctx)
+			continue
+		}
 		if polledSchema == nil || polledSchema.Version != polled.Schema.Version {
 			polledSchema, firstPolledAt = polled.Schema, time.Now()
 		}
@@ -142,6 +147,34 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 	}
 }
 
+// omitDroppedTextFields completes a drop of the previous release, which waits for a second index that may never fit.
+func (m *Manager) omitDroppedTextFields(ctx context.Context) {
+	err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
+		state.Schema.OmitDroppedTextFields()
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		m.logger.Warn("could not remove the dropped fields from the text index", "error", err)
+	}
+}
+
+// checkBuildLimit allows one build at a time, because each estimate counts on the memory that earlier indexes leave.
+// The replacement of a text index does not count while it waits for memory. The nodes resume it after the new build.
+func (m *Manager) checkBuildLimit(ctx context.Context, state *metadata.State) error {
+	schema := state.Schema
+	if !schema.IsBuilding() {
+		return nil
+	}
+	if schema.Building == 0 && len(schema.BuildingComponents) == 1 && schema.GetTextReplacement() != nil {
+		for _, report := range m.collectReports(ctx, state) {
+			if report.GetBlockedReason() != "" {
+				return nil
+			}
+		}
+	}
+	return newBuildLimitError()
+}
+
 // DescribeIndexes returns the state of each field's index, and a warning for
 // each node whose backfill is blocked.
 func (m *Manager) DescribeIndexes(
@@ -160,8 +193,7 @@ func (m *Manager) DescribeIndexes(
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeProgress(field.ID)
 		} else if next := schema.Text.NextIndex; next != nil && field.LogicalType == record.Text {
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeComponentProgress(next.ID)
-			status.Rebuilding = schema.Text.Index != nil &&
-				slices.ContainsFunc(schema.Text.Index.Fields, func(indexed record.Field) bool { return indexed.ID == field.ID })
+			status.Rebuilding = schema.Text.Index.HasField(field.ID)
 		}
 		if field.LogicalType == record.Text {
 			weight, meanLength := textschema.GetFieldParameters(field)

@@ -105,8 +105,7 @@ func parseTextPresence(schema *record.Schema, field record.Field, message *lagbo
 		return record.Condition{}, newInvalidError(" names the text field %q, expected only exists, or $text to search it",
 			field.Name)
 	}
-	isField := func(indexed record.Field) bool { return indexed.ID == field.ID }
-	if schema.Text.Index == nil || schema.Dropped.Contains(field.ID) || !slices.ContainsFunc(schema.Text.Index.Fields, isField) {
+	if schema.Dropped.Contains(field.ID) || !schema.Text.Index.HasField(field.ID) {
 		return record.Condition{}, newSchemaError(apierror.InvalidArgument,
 			" names a text field whose index is still being built, or was dropped; status shows which")
 	}

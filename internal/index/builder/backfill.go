@@ -29,6 +29,8 @@ type backfill struct {
 	// hasComponents says that a component of schema is pending, or was dropped by the suspension.
 	// hasBuildingComponents says that of one which reads do not use yet.
 	hasComponents, hasBuildingComponents bool
+	// isReplacement says that the pass fills only the text index that will replace the present one.
+	isReplacement bool
 	// targets is set once the pass has ended. The fields are complete when the
 	// feeds have reached these states, and so replaced the rows that it skipped.
 	targets   []*store.ShardState
@@ -75,6 +77,7 @@ func (r *run) applySchema() error {
 	if schema == pass.schema {
 		return nil
 	}
+	r.noteRepeatedAdds(schema)
 	// Every change of the metadata brings a new schema. Only other fields, field states or components
 	// end a suspension.
 	if pass.suspension == nil || schema.Building != pass.schema.Building ||
@@ -96,7 +99,9 @@ func (r *run) indexFields(schema *record.Schema) error {
 	// An empty index needs no backfill. A field that is being built, or that this node has missed, stays pending,
 	// because it may not fit.
 	if r.index.GetStats().RowCount == 0 {
+		added := pending
 		pending &= schema.Building | pass.Fields | r.builder.findMissedFields(next)
+		r.markProvisional(added &^ pending &^ r.builder.fittingFields)
 	}
 	definitions := r.builder.config.Index.GetDefinitions(schema)
 	// Ready fields get a pass of their own first, and then ready components, so that a new field or component that
@@ -114,6 +119,16 @@ func (r *run) indexFields(schema *record.Schema) error {
 			return r.index.NeedsBackfill(d) && (lacksReadyField || isBuilding(d))
 		})
 	}
+	// The replacement of the text index comes last, because everything works without it.
+	isReplacement := func(d component.Definition) bool {
+		replacement := schema.GetTextReplacement()
+		return replacement != nil && d.ID == replacement.ID && r.index.NeedsBackfill(d)
+	}
+	if incomplete&next != 0 || slices.ContainsFunc(definitions, func(d component.Definition) bool {
+		return !isReplacement(d) && r.index.NeedsBackfill(d)
+	}) {
+		definitions = slices.DeleteFunc(slices.Clone(definitions), isReplacement)
+	}
 	pass.schema, pass.Fields, pass.suspension = schema, pass.Fields&next, nil
 	if pending != 0 || r.startsBackfill(definitions) {
 		*pass = backfill{schema: schema, backfillPosition: backfillPosition{Fields: pass.Fields | pending}}
@@ -122,7 +137,13 @@ func (r *run) indexFields(schema *record.Schema) error {
 	pass.hasBuildingComponents = slices.ContainsFunc(definitions, func(d component.Definition) bool {
 		return isBuilding(d) && r.index.NeedsBackfill(d)
 	})
+	pass.isReplacement = slices.ContainsFunc(definitions, isReplacement)
 	err := r.setColumns(fields)
+	if err == nil && pass.isReplacement && r.startsBackfill(definitions) {
+		if err = r.setComponents(r.selectCompleteComponents(definitions)); err == nil && !r.hasRoomForReplacement() {
+			return r.suspendReplacement(0)
+		}
+	}
 	if err == nil {
 		err = r.setComponents(definitions)
 	}
@@ -152,6 +173,7 @@ func (r *run) setColumns(fields []record.Field) error {
 	// Readers must learn of a change before the index has it.
 	r.updateFieldStatus(func(status *FieldStatus) {
 		status.Complete, status.Pending = status.Complete&next, status.Pending|next&^previous
+		status.lacksOnlyUnusedIndexes = false
 		for id := range record.FieldID(record.MaxFieldCount) {
 			if (previous ^ next).Contains(id) {
 				status.changeCounts[id]++
@@ -170,6 +192,7 @@ func (r *run) publishBackfill() {
 		status.SchemaVersion, status.BlockedReason = pass.schema.Version, blockedReason
 		status.Complete, status.Pending = record.CollectFieldIDs(r.index.GetFields())&^pass.Fields, pass.Fields
 		status.HasPendingComponents = pass.hasComponents
+		status.lacksOnlyUnusedIndexes = pass.suspension != nil && pass.lacksOnlyUnusedIndexes()
 		status.CompleteComponents = r.listCompleteComponents()
 		status.Fraction = record.Range{Last: pass.Cursor.Hash()}.Fraction()
 	})
@@ -177,6 +200,9 @@ func (r *run) publishBackfill() {
 
 // advanceBackfill fills one slice of rows, completes the pending fields, or ends a suspension.
 func (r *run) advanceBackfill() (hasWorked bool, err error) {
+	if hasWorked, err := r.refreshOutdatedRows(); hasWorked || err != nil {
+		return hasWorked, err
+	}
 	switch pass := &r.backfill; {
 	case !pass.isNeeded():
 		return false, nil
@@ -206,6 +232,7 @@ func (r *run) advanceBackfill() (hasWorked bool, err error) {
 func (r *run) fillSlice() error {
 	pass, last, isFinal := &r.backfill, r.backfill.Cursor, true
 	var states []*store.ShardState
+	isCaughtUp := r.builder.isCaughtUp()
 	r.batch.reset()
 	err := r.builder.config.Store.WithView(func(view *store.View) (err error) {
 		if states, err = view.ListStates(); err != nil {
@@ -227,6 +254,9 @@ func (r *run) fillSlice() error {
 		return err
 	}
 	failpoint.Reach("builder/after-backfill")
+	if isFinal && !isCaughtUp {
+		r.markProvisional(pass.Fields)
+	}
 	pass.Cursor, pass.isScanned, pass.targets = last, isFinal, states
 	return nil
 }

@@ -67,6 +67,8 @@ type Builder struct {
 	// fittingFields were ready in the schema at the start, and complete in each loaded checkpoint. It changes only
 	// between runs.
 	fittingFields record.FieldSet
+	// provisional belongs to the index's writer, and outlasts a run.
+	provisional provisionalFields
 	// run is nil while no index is loaded.
 	run atomic.Pointer[run]
 	// history is guarded by the truncation mutex of the current run.
@@ -116,6 +118,7 @@ func New(config Config) *Builder {
 	}
 	b.attached, b.batchDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.fittingFields = record.CollectFieldIDs(config.Index.Schema.ListIndexedFields()) &^ config.Index.Schema.Building
+	b.provisional.addCounts = config.Index.Schema.AddCounts
 	b.schema.Store(config.Index.Schema)
 	return b
 }

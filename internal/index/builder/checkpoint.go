@@ -139,7 +139,7 @@ func (r *run) saveCheckpoint(ctx context.Context) error {
 	)
 	err := r.takeTurn(func() error {
 		header.watermarks, resetCount = r.builder.listWatermarks()
-		checkpoint, header.position, savedBusyTime = r.index.BeginCheckpoint(), r.backfill.backfillPosition, r.busyTime
+		checkpoint, header.position, savedBusyTime = r.index.BeginCheckpoint(), r.getSavedPosition(), r.busyTime
 		return nil
 	})
 	if err != nil {

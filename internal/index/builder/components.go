@@ -49,7 +49,7 @@ func (r *run) setComponents(definitions []component.Definition) error {
 	}
 	// Verify must learn of a change before the index has it.
 	r.updateFieldStatus(func(status *FieldStatus) {
-		status.HasPendingComponents = true
+		status.HasPendingComponents, status.lacksOnlyUnusedIndexes = true, false
 		status.componentChangeCount++
 	})
 	return r.writeWithRemedies(scheduler.DropCache, scheduler.DropCache, func() error {

@@ -49,9 +49,9 @@ func (r *run) applyRemedy(remedy scheduler.Remedy, amount int, cause error) (sch
 		return convertToOutcome(r.index.RunTask(component.DropCache))
 	default:
 		if !r.backfill.holdsMemory() {
-			return scheduler.Idle, nil
+			return convertToOutcome(r.suspendProvisionalFields())
 		}
-		return scheduler.Finished, r.suspendBackfill()
+		return scheduler.Progressed, r.suspendBackfill()
 	}
 }
 

@@ -28,6 +28,8 @@ type FieldStatus struct {
 	Fraction float64
 	// BlockedReason says why the backfill is not advancing, or is empty.
 	BlockedReason string
+	// lacksOnlyUnusedIndexes says that the backfill is suspended, and that no read uses what it would fill.
+	lacksOnlyUnusedIndexes bool
 	// changeCounts[id] rises before the column of field id is added or dropped.
 	changeCounts [record.MaxFieldCount]uint32
 	// componentChangeCount rises before a component is added, completed or dropped.
@@ -79,13 +81,15 @@ func (b *Builder) ReadIndex(fields record.FieldSet, read func(*index.Index) erro
 	return err
 }
 
-// withStableFields calls task if no field or component is pending, and fails if those change meanwhile.
+// withStableFields calls task if the index has all that reads use and nothing that is half filled.
+// It fails if the fields or components change meanwhile.
 func (r *run) withStableFields(task func() error) error {
 	before := r.fieldStatus.Load()
-	if before.BlockedReason != "" {
+	switch {
+	case before.lacksOnlyUnusedIndexes:
+	case before.BlockedReason != "":
 		return fmt.Errorf("%w; the backfill is waiting: %s", ErrFieldIncomplete, before.BlockedReason)
-	}
-	if before.Pending != 0 || before.HasPendingComponents {
+	case before.Pending != 0 || before.HasPendingComponents:
 		return ErrFieldIncomplete
 	}
 	err := task()

@@ -83,7 +83,7 @@ func (r *run) updateCatchUp(isBacklogged bool) error {
 	config, readiness := &r.builder.config, scheduler.Readiness{IsBacklogged: isBacklogged}
 	readiness.ReadyCount, readiness.RecoveringCount = r.builder.countFeeds()
 	if r.scheduler.IsCatchingUp() && readiness.RecoveringCount == 0 {
-		readiness.HasCurrentLogs = config.IsCaughtUp == nil || config.IsCaughtUp()
+		readiness.HasCurrentLogs = r.builder.isCaughtUp()
 	}
 	if !r.scheduler.UpdateCatchUp(time.Now(), readiness) {
 		return nil
@@ -96,6 +96,8 @@ func (r *run) updateCatchUp(isBacklogged bool) error {
 	config.Logger.Info("the index caught up", "duration", time.Since(r.catchUpStart))
 	return r.index.SetWorkerCount(config.Index.Workers)
 }
+
+func (b *Builder) isCaughtUp() bool { return b.config.IsCaughtUp == nil || b.config.IsCaughtUp() }
 
 // countFeeds omits the feeds that wait for deletes, which may take any time.
 func (b *Builder) countFeeds() (readyCount, recoveringCount int) {

@@ -21,6 +21,8 @@ type suspension struct {
 	// requiredBytes of free memory end the suspension. They follow from the latest measurement of the pending
 	// fields, or else from what the attempt had reached.
 	requiredBytes int64
+	// failedBytes is what a failed attempt at a replacement has shown it to need, or 0.
+	failedBytes int64
 	// measurement is nil between two measurements.
 	measurement       *measurement
 	nextMeasurementAt time.Time
@@ -43,6 +45,11 @@ func (b *backfill) hasOnlyReadyFields() bool {
 	return b.Fields&b.schema.Building == 0 && !b.hasBuildingComponents
 }
 
+// lacksOnlyUnusedIndexes reports whether no read uses the pending fields and components.
+func (b *backfill) lacksOnlyUnusedIndexes() bool {
+	return b.Fields&^b.schema.Building == 0 && b.hasComponents == b.hasBuildingComponents
+}
+
 // suspendBackfill drops the pending fields and components. To stop the pass would not stop their growth: every
 // change brings its record's stored values, for which admission has not charged it.
 func (r *run) suspendBackfill() error {
@@ -56,6 +63,9 @@ func (r *run) suspendBackfill() error {
 	}
 	stats := r.index.GetStats()
 	pass.Cursor, pass.targets, pass.isScanned = record.Key{}, nil, false
+	if pass.isReplacement {
+		return r.suspendReplacement(stats.ComputeUnmeasuredRetryBytes())
+	}
 	pass.suspension = &suspension{
 		requiredBytes:     stats.ComputeRetryBytes(stats.KeywordBytesAvailable-previousBytes, pass.hasOnlyReadyFields()),
 		nextMeasurementAt: time.Now().Add(minMeasurementDelay),
@@ -69,7 +79,16 @@ func (r *run) suspendBackfill() error {
 }
 
 func (r *run) suspendBackfillIfFull() error {
-	if r.backfill.holdsMemory() && r.index.GetStats().MustSuspendBackfill(r.backfill.hasOnlyReadyFields()) {
+	err := r.dropCompleteReplacementIfFull()
+	if err == nil && !r.backfill.holdsMemory() && r.builder.provisional.fields != 0 &&
+		r.index.GetStats().MustSuspendBackfill(true) {
+		_, err = r.suspendProvisionalFields()
+	}
+	if err != nil || !r.backfill.holdsMemory() {
+		return err
+	}
+	pass, stats := &r.backfill, r.index.GetStats()
+	if stats.MustSuspendBackfill(pass.hasOnlyReadyFields()) || pass.isReplacement && stats.MustSuspendReplacement(false) {
 		return r.suspendBackfill()
 	}
 	return nil
@@ -78,6 +97,9 @@ func (r *run) suspendBackfillIfFull() error {
 // advanceSuspension ends the suspension if its required memory is free, or else measures a slice of the records.
 func (r *run) advanceSuspension() (hasWorked bool, err error) {
 	pass, s := &r.backfill, r.backfill.suspension
+	if pass.isReplacement {
+		r.updateReplacementEstimate()
+	}
 	if r.index.GetStats().KeywordBytesAvailable >= s.requiredBytes {
 		return true, r.indexFields(pass.schema)
 	}

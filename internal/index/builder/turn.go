@@ -16,6 +16,10 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	if err := r.applySchema(); err != nil {
 		return false, err
 	}
+	// Counts with a text wait for this after a restart, so it must not depend on a slice of the backfill.
+	if _, err := r.index.ListOutdatedKeys(r.backfill.schema, 1); err != nil {
+		return false, err
+	}
 	start := time.Now()
 	select {
 	case <-r.builder.urgent:
@@ -28,6 +32,9 @@ func (r *run) advance() (hasMoreWork bool, err error) {
 	}
 	if err := errors.Join(r.suspendBackfillIfFull(), r.updateCatchUp(isBacklogged)); err != nil {
 		return false, err
+	}
+	if !isBacklogged {
+		r.confirmProvisionalFields()
 	}
 	r.scheduler.BeginSlices(scheduler.Turn{Start: start, IsBacklogged: isBacklogged, Sweep: r.getSweepStats()})
 	intakeTime, hasWorked := time.Since(start), false

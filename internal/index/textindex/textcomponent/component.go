@@ -27,6 +27,8 @@ type Field struct {
 type Kind struct {
 	Analyzer *analyzer.Analyzer
 	Fields   []Field
+	// Omitted has those of Fields whose texts count as empty.
+	Omitted record.FieldSet
 }
 
 // ListParameters returns the argument of bm25.NewBatch for the documents of AppendTexts.
@@ -43,7 +45,8 @@ func (k Kind) AppendTexts(texts [][]byte, part record.Fields) [][]byte {
 	start := len(texts)
 	texts = append(texts, make([][]byte, len(k.Fields))...)
 	for id, value := range part.All() {
-		if index := slices.IndexFunc(k.Fields, func(field Field) bool { return field.ID == id }); index >= 0 {
+		index := slices.IndexFunc(k.Fields, func(field Field) bool { return field.ID == id })
+		if index >= 0 && !k.Omitted.Contains(id) {
 			texts[start+index] = value.Keyword
 		}
 	}
@@ -59,7 +62,9 @@ func (k Kind) Open(environment component.Environment) (component.Component, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Component{kind: k, environment: environment, index: index, initialChangeCount: rand.Uint64() / 2}, nil
+	c := &Component{kind: k, environment: environment, index: index, initialChangeCount: rand.Uint64() / 2}
+	c.OmitFields(k.Omitted)
+	return c, nil
 }
 
 // table is a textindex.Table.
@@ -75,7 +80,9 @@ func (t table) GetKeys(rows []uint32, keys []record.Key) {
 
 // Component is a component.Component.
 type Component struct {
+	// kind has the Omitted of the call of Open, and removal the present ones.
 	kind        Kind
+	removal     fieldRemoval
 	environment component.Environment
 	index       *textindex.Index
 	meter       admission.Meter
@@ -95,7 +102,11 @@ type Component struct {
 func (c *Component) GetIndex() *textindex.Index { return c.index }
 
 // GetKind returns the component's parameters.
-func (c *Component) GetKind() Kind { return c.kind }
+func (c *Component) GetKind() Kind {
+	kind := c.kind
+	kind.Omitted = record.FieldSet(c.removal.omitted.Load())
+	return kind
+}
 
 // GrowRows implements component.Component.
 func (c *Component) GrowRows(rowLimit int) error { return c.index.GrowRows(rowLimit) }
@@ -121,7 +132,7 @@ func (c *Component) CompareRows(comparisons []component.Comparison) error {
 	var texts [][]byte
 	for i := range comparisons {
 		comparison := &comparisons[i]
-		texts = c.kind.AppendTexts(texts[:0], comparison.Part)
+		texts = c.getKindOfRow(comparison.Row).AppendTexts(texts[:0], comparison.Part)
 		comparison.IsDifferent = comparison.IsDifferent || !c.index.HasDocument(comparison.Row, texts)
 	}
 	return nil

@@ -27,7 +27,9 @@ func newKind(t *testing.T) textcomponent.Kind {
 	require.NoError(t, err)
 	description, err := bm25.NewField(1, 10)
 	require.NoError(t, err)
-	return textcomponent.Kind{english, []textcomponent.Field{{titleField, title}, {descriptionField, description}}}
+	return textcomponent.Kind{
+		Analyzer: english, Fields: []textcomponent.Field{{titleField, title}, {descriptionField, description}},
+	}
 }
 
 func generateWord(random *rand.Rand, maxBits int) string {

@@ -35,7 +35,7 @@ func (f filter) OpenReader() (rowtable.RestrictionReader, error) {
 // component has no such test.
 func (c *Component) NewPresenceTest(id record.FieldID) func(row uint32) bool {
 	index := slices.IndexFunc(c.kind.Fields, func(field Field) bool { return field.ID == id })
-	if index < 0 {
+	if index < 0 || c.GetKind().Omitted.Contains(id) {
 		return nil
 	}
 	return func(row uint32) bool { return c.index.HasField(row, index) }

@@ -51,7 +51,7 @@ func (c *Component) BeginUpdate(batch *component.Batch) (component.Update, error
 		if len(part) == 0 {
 			continue
 		}
-		texts = c.kind.AppendTexts(texts, part)
+		texts = c.GetKind().AppendTexts(texts, part)
 		document := texts[len(texts)-len(c.kind.Fields):]
 		if !write.IsCreated && c.index.HasDocument(write.Row, document) {
 			continue

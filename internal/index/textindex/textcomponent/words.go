@@ -102,7 +102,7 @@ func (w *wordCollector) flushCounter() error {
 
 // addText skips a text whose words alone exceed the budget.
 func (w *wordCollector) addText(part record.Fields) (err error) {
-	w.texts = w.kind.AppendTexts(w.texts[:0], part)
+	w.texts = w.GetKind().AppendTexts(w.texts[:0], part)
 	if w.counter != nil {
 		if err := w.counter.AddDocument(w.texts); !errors.Is(err, memory.ErrExhausted) {
 			return cmp.Or(err, w.ctx.Err())

@@ -90,6 +90,7 @@ func NewKind(textIndex *record.TextIndex) (kind textcomponent.Kind, err error) {
 	if kind.Analyzer, err = getAnalyzer(textIndex.Analyzer); err != nil {
 		return kind, err
 	}
+	kind.Omitted = textIndex.Omitted
 	for _, field := range textIndex.Fields {
 		parameters, err := bm25.NewField(GetFieldParameters(field))
 		if err != nil {
