@@ -9,6 +9,7 @@ import (
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 )
@@ -32,7 +33,7 @@ type encodedResponse struct {
 	releaseOnce sync.Once
 }
 
-func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
+func (c *call) encodeResponse(message proto.Message, guardsValues bool) (*encodedResponse, error) {
 	size := proto.Size(message)
 	if err := c.reservation.SwitchToResponse(int64(size)); err != nil {
 		return nil, err
@@ -46,6 +47,14 @@ func (c *call) encodeResponse(message proto.Message) (*encodedResponse, error) {
 	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0],
 		message); err != nil {
 		return nil, fmt.Errorf("encode the response: %w", err)
+	}
+	if guardsValues {
+		if guarded := guardValues(*response.buffer, message.ProtoReflect().Descriptor()); guarded != nil {
+			response.BufferPool.Put(response.buffer)
+			replacement := &emptypb.Empty{}
+			replacement.ProtoReflect().SetUnknown(guarded)
+			return c.encodeResponse(replacement, false)
+		}
 	}
 	// A queued response cannot be withdrawn, so a timeout closes the connection.
 	response.transfer = c.server.limiter.StartTransfer(func(*inflight.Transfer) {

@@ -164,7 +164,7 @@ func (m unaryMethod) invoke(ctx context.Context, service any, c *call) (*encoded
 		if batch, isBatch := response.(*lagboundv1.WriteResponse); isBatch {
 			c.operationErrors.Apply(batch)
 		}
-		return c.encodeResponse(response.(proto.Message))
+		return c.encodeResponse(response.(proto.Message), m.role == auth.Read && mayLackValueKinds(ctx))
 	case m.role == auth.Anonymous:
 		// The health protocol defines its own status codes.
 		return nil, err
