@@ -95,6 +95,8 @@ func (c *Controller) applyRules(now time.Time, leader LeaderState, request Reque
 	admitted := Decision{Shortage: Shortage{
 		KeywordsFull: !policy.Memory.AllowsKeywords(request.Weight, request.MemoryBytes),
 		DiskFull:     request.DiskBytes > policy.DiskWindow,
+
+		IsOvercommitted: policy.IsOvercommitted,
 	}}
 	switch {
 	case request.Weight == 0:

@@ -76,7 +76,7 @@ type Decision struct {
 
 // Shortage names the resources that were not reserved for a request. The leader logs
 // it, and every replica fails the operations that need them.
-type Shortage struct{ KeywordsFull, DiskFull bool }
+type Shortage struct{ KeywordsFull, DiskFull, IsOvercommitted bool }
 
 func newRefusal(reason Reason, delay time.Duration) Decision {
 	return Decision{Action: Refuse, Reason: reason, Delay: delay}

@@ -34,6 +34,8 @@ type Report struct {
 	DiskWindow uint64
 	// IndexFull means that the replica cannot serve until records are deleted.
 	IndexFull bool
+	// IsOvercommitted is capacity.Limits.IsOvercommitted of its node.
+	IsOvercommitted bool
 	// IsSlowMachine means that the network, disk or processor of its node is much slower than the others'.
 	IsSlowMachine bool
 	// IsNodeRecovering means that some replica of its node does not serve, so that reads avoid the node.
@@ -61,6 +63,8 @@ type Policy struct {
 	DrainRate             float64
 	// Memory has the lowest RecordLimit of all voters, and the lowest keyword limits of those that serve.
 	Memory capacity.ShardLimits
+	// IsOvercommitted is that of any serving voter.
+	IsOvercommitted bool
 	// DiskWindow bytes fit the disks of a majority. A silent voter counts as full.
 	DiskWindow uint64
 	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow and recovering nodes.
@@ -115,6 +119,7 @@ func newPolicy(reports []Report, voterCount int) Policy {
 	for _, report := range serving {
 		policy.Memory.KeywordWindow = min(policy.Memory.KeywordWindow, report.Memory.KeywordWindow)
 		policy.Memory.KeywordBytes = min(policy.Memory.KeywordBytes, report.Memory.KeywordBytes)
+		policy.IsOvercommitted = policy.IsOvercommitted || report.IsOvercommitted
 		if report.Age < minorityReportLifetime && !report.IsSlowMachine {
 			policy.ElasticLimit = min(policy.ElasticLimit, report.getElasticLimit())
 			if !report.IsNodeRecovering {

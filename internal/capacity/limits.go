@@ -16,6 +16,9 @@ type Limits struct {
 	KeywordBytesAvailable int64
 	// ExcessBytes is the memory that the present rows and values may need beyond the budget, even without caches.
 	ExcessBytes int64
+	// IsOvercommitted says that the present rows and values would exceed the budget in another order, as they may after
+	// an upgrade or with a lowered limit. A change that only rewrites a value may then need memory.
+	IsOvercommitted bool
 	// KeywordReserveBytes is the reserve that RecordCapacity leaves for new values.
 	KeywordReserveBytes int64
 	// ReplacementReserveBytes is what the second copy of an index must leave for writes. It exceeds
@@ -34,6 +37,8 @@ func (m *Model) ComputeLimits(withheldBytes int64) Limits {
 	}
 	limits := m.computePresentLimits(withheldBytes + rebuildBytes)
 	limits.UsedKeywordBytes += rebuildBytes
+	_, freeBytes := m.sumValueBytes()
+	limits.IsOvercommitted = freeBytes+m.ComputeUnassignedBytes(NoCaches) < rebuildBytes
 	return limits
 }
 

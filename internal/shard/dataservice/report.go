@@ -77,7 +77,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	if stats.RecordCapacity > 0 {
 		report.CompleteFields = new(uint64(fieldStatus.Complete))
 	}
-	report.KeywordsFull = stats.AreKeywordsFull()
+	report.KeywordsFull, report.IsOvercommitted = stats.AreKeywordsFull(), stats.IsOvercommitted
 
 	// During a restore, the replicas' limits apply only to the records of the backup.
 	isRestoring := data.Replicas.IsRestoring()

@@ -53,6 +53,9 @@ type Header struct {
 	// With KeywordsFull, operations that set a keyword fail. With DiskFull, all
 	// but deletes do.
 	KeywordsFull, DiskFull bool
+	// With IsOvercommitted, operations fail that make the index analyze a text, even one that they only shorten.
+	// Entries before Version6 omit it.
+	IsOvercommitted bool
 	// ResultSeed is from NewResultSeed. The first that is not 0 becomes the shard's. Only Version4 holds it.
 	ResultSeed uint64
 	// Epoch is the same in all entries of one leadership. Entries before Version5 omit it and the following.
@@ -129,6 +132,9 @@ func EncodeEntry(header Header, commands []Command) []byte {
 		buffer = wire.AppendUvarints(binary.BigEndian.AppendUint64(buffer, header.Epoch.ID), header.Epoch.VersionGap)
 		buffer = wire.AppendUvarints(buffer, header.UnixMicros, header.MarkerRetentionMillis)
 	}
+	if version >= Version6 {
+		buffer = wire.AppendBool(buffer, header.IsOvercommitted)
+	}
 	if header.ResultSeed != 0 && header.Version >= Version4 {
 		buffer = wire.AppendUvarints(append(buffer, resultSeedKind), header.ResultSeed)
 	}
@@ -152,6 +158,9 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 	if version >= Version5 {
 		header.Epoch = Epoch{ID: decoder.ReadUint64(), VersionGap: decoder.ReadUvarint()}
 		header.UnixMicros, header.MarkerRetentionMillis = decoder.ReadUvarint(), decoder.ReadUvarint()
+	}
+	if version >= Version6 {
+		header.IsOvercommitted = decoder.ReadBool()
 	}
 	var commands []Command
 	for decoder.HasMore() {

@@ -75,6 +75,9 @@ func (t *transaction) applyOperation(operation *record.Operation) (outcome, *api
 	if failure := checkPartLimits(operation, target, changedParts); failure != nil {
 		return outcome{}, failure
 	}
+	if failure := t.checkRewrittenText(operation, target, changedParts.GetText()); failure != nil {
+		return outcome{}, failure
+	}
 	t.advanceVersion()
 	applied := outcome{version: t.state.Version, found: target.exists, incremented: incremented}
 	switch {
@@ -130,6 +133,17 @@ func (t *transaction) checkCapacity(operation *record.Operation, target *row) *a
 	default:
 		return nil
 	}
+}
+
+// checkRewrittenText covers the text that a patch keeps. The index puts the whole text into a new segment, where it may
+// take more memory than it did. The limits allow for that unless a node is overcommitted.
+func (t *transaction) checkRewrittenText(operation *record.Operation, target *row, text record.Fields) *apierror.Error {
+	if !t.header.IsOvercommitted || !operation.KeepsFields() || record.CountTextBytes(text) == 0 ||
+		bytes.Equal(text, target.text) {
+		return nil
+	}
+	return apierror.New(apierror.CapacityExceeded, "shard %d has too little memory to index the remaining text of record %q "+
+		"again; delete records, drop an index, raise --memory-limit or add nodes", t.state.ID, operation.ID)
 }
 
 func addsKeyword(requested, current record.Fields) bool {

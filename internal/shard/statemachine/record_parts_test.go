@@ -215,3 +215,21 @@ func TestPartsMatchAModelForAnyBatchingAndAfterAnInstall(t *testing.T) {
 		require.Equal(t, expectedDigest, digest)
 	}
 }
+
+func TestOvercommittedShardRefusesOnlyAPatchThatKeepsSomeText(t *testing.T) {
+	const title, banner, absent record.FieldID = 2, 3, 4
+	newClearingPatch := func(fields ...record.FieldID) record.Operation {
+		patch, text := machinetest.NewOperation(record.Patch, "a"), record.Fields{}
+		for _, field := range fields {
+			text = text.Append(field, record.Value{})
+		}
+		patch.Parts = patch.Parts.Append(record.TextPart, text)
+		return patch
+	}
+	s := newTestShard(t)
+	require.Empty(t, s.write("", newTextOperation(record.Put, title, 100), newTextOperation(record.Patch, banner, 10)).Errors)
+	s.header.Version, s.header.IsOvercommitted = statemachine.Version6, true
+	require.Equal(t, map[int]apierror.Code{0: apierror.CapacityExceeded}, listErrorCodes(s.write("", newClearingPatch(banner))))
+	require.Empty(t, s.write("",
+		newClearingPatch(absent), newPriceOperation(record.Patch, "a", 5), newClearingPatch(title, banner)).Errors)
+}
