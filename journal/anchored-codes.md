@@ -79,8 +79,8 @@ with and without filters. The lowest recall@10 of their 501 cases is 0.983.
 | after a drift to offsets, tight clusters or a year as one component | 18 to 760 | 100 to 6,700 |
 | queries that weigh components in which the embeddings hardly differ | all | all |
 
-After a drift to dense groups, the first members of each group have coarse codes, and recall was 0.73 to 0.96. A search whose beam begins with such codes now measures every match,
-if an eighth of the index is dense. That is slow, and gives 0.987 or more.
+After a drift to dense groups, the first members of each group have coarse codes, and recall was 0.73 to 0.96. A search whose beam begins with such codes then measured every match,
+if an eighth of the index was dense. That was slow, and missed smaller shares, so [the cells now propose the whole group](bugs/W503-4-bit-codes-lose-near-duplicates.md).
 
 On a running node with 118,000 clustered records, before and after its conversion, 150 searches each. A cold search follows `POSIX_FADV_DONTNEED` on all files.
 

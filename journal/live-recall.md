@@ -36,11 +36,9 @@ Hard listings still have a recall of 0.998 at the lowest effort, so the floor, a
 
 Unlike a small `ef`, a low effort weakens no rule for rare queries. It does not apply to later pages, groups or limits above 32, which the matrix lacks.
 
-## What it cannot do
+## The bounds of the cells
 
-More effort does not recover a row that its 1-bit bound has excluded. In `TestAuditsReportALowRecallAndRaiseTheEffort`, the cells reach their highest effort, at a recall of 0.975.
-That is only 0.005 below the target, but the test has one worker, fixed seeds and no clock. Six runs on a busy machine had the same recall to the last digit, and a run with the portable kernels passed.
-Five other scalings of its data gave 0.975 to 0.982, so none has a wider margin. A change of the graph or the cells may therefore fail it, and then does so in every run.
+At first, more effort did not recover a row that its 1-bit bound had excluded, and one test stayed at a recall of 0.975. An effort above 1 now [widens the bounds](bugs/U18-effort-cannot-widen-bounds.md).
 
 ## On a running node
 

@@ -35,7 +35,7 @@ The design validated only the fused leaders. But a deleted record would then kee
 it, and the vector ranking would be in the order of the codes. So both rankings are validated, which reads about 230 records for a page of 10.
 
 Holding those records would take 13 MB with the largest payloads, more than one request may on a 128 MiB node. The rankings hold
-only ranks, and the page's records are read a second time. One that has left its rankings meanwhile is replaced by the next.
+only ranks, and the page's records are read a second time. [Reads beside edits](reads-beside-edits.md) has what happens if one has changed meanwhile.
 
 `group_by` must not change a score, so it applies after the fusion. One seller can own the best 1,600 of both rankings. Each ranking
 then continues with its own grouped page, whose ranks are too good but in the right order. The alternative was a short page without a cursor.

@@ -1,0 +1,13 @@
+# W502: a prefix query omits a record whose edit has a new completion
+
+**Found by** a model tester.
+
+**How it showed.** After a put changed `xps9000` to `xps9001`, every bounded request for the prefix `xps` omitted the record. From reading, counts and strong requests did too, if the edit came between the list of completions and the scan.
+
+**Cause.** The prefix was replaced by the completions that the indexes had at one moment.
+
+**Fix.** The query carries the prefix. Nodes add new completions during their scans, and the coordinator accepts any word with the prefix.
+
+**Test.** `checkEditsOfCompletions` in `TestReadsKeepRecordsThatAreEditedMeanwhile`, which also has counts and facets, and `TestPrefixFollowsEditsDuringARead`.
+
+The mechanism and its cost are in [reads beside edits](../reads-beside-edits.md).
