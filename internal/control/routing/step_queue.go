@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ type StepLimit struct {
 type pendingStep struct {
 	keyRange     record.Range
 	failureCount int
+	// dueAt is the time of a retry, or zero.
+	dueAt time.Time
 }
 
 // stepQueue holds the ranges that wait for their turn, so that they need no goroutine.
@@ -32,6 +35,8 @@ type stepQueue struct {
 
 	mutex sync.Mutex
 	ready []pendingStep
+	// delayed has the retries that are not due, in order of dueAt.
+	delayed []pendingStep
 	// unfinishedCount also includes the ranges that run, or wait for a retry.
 	unfinishedCount int
 	failures        []error
@@ -48,12 +53,29 @@ func (q *stepQueue) replaceStep(failure error, successors ...pendingStep) {
 	concurrent.Signal(q.changed)
 }
 
+// delayStep puts retry in the place of a step that was taken.
+func (q *stepQueue) delayStep(retry pendingStep) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(q.delayed, retry.dueAt, func(step pendingStep, dueAt time.Time) int {
+		return step.dueAt.Compare(dueAt)
+	})
+	q.delayed = slices.Insert(q.delayed, index, retry)
+	concurrent.Signal(q.changed)
+}
+
 // takeStep waits for a step. It reports false once all ranges are finished, or ctx has ended.
 func (q *stepQueue) takeStep(ctx context.Context) (next pendingStep, exists bool) {
 	for ctx.Err() == nil {
 		q.mutex.Lock()
+		for len(q.delayed) > 0 && time.Until(q.delayed[0].dueAt) <= 0 {
+			q.ready, q.delayed = append(q.ready, q.delayed[0]), q.delayed[1:]
+		}
+		var due <-chan time.Time
 		if exists = len(q.ready) > 0; exists {
 			next, q.ready = q.ready[0], q.ready[1:]
+		} else if len(q.delayed) > 0 {
+			due = time.After(time.Until(q.delayed[0].dueAt))
 		}
 		isFinished := q.unfinishedCount == 0
 		q.mutex.Unlock()
@@ -62,6 +84,7 @@ func (q *stepQueue) takeStep(ctx context.Context) (next pendingStep, exists bool
 		}
 		select {
 		case <-q.changed:
+		case <-due:
 		case <-ctx.Done():
 		}
 	}
@@ -117,7 +140,7 @@ func (r *Router) runPendingStep(
 		if err.Code == apierror.Overloaded || !r.CheckRouteChanged(&shards[0]) {
 			delay += getRetryDelay(pending.failureCount + 2)
 		}
-		time.AfterFunc(delay, func() { queue.replaceStep(nil, pendingStep{pending.keyRange, pending.failureCount + 1}) })
+		queue.delayStep(pendingStep{pending.keyRange, pending.failureCount + 1, time.Now().Add(delay)})
 	}
 }
 

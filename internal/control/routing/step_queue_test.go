@@ -46,7 +46,7 @@ func TestLimitedStepsNeedFewGoroutinesAndPassAFailingShard(t *testing.T) {
 	limit, shouldRetry := StepLimit{semaphore.NewWeighted(stepCount), 1}, func(*apierror.Error) bool { return true }
 	require.NoError(t, router.StepShardsWithin(t.Context(), limit, record.FullRange, step, shouldRetry))
 	require.EqualValues(t, shardCount, doneCount.Load())
-	require.Less(t, maxGoroutineCount-initialCount, shardCount*3/4)
+	require.Less(t, maxGoroutineCount-initialCount, shardCount/8)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancelStep := func(context.Context, peerpb.DataClient, record.Range) (bool, *peerpb.Refusal, error) {
