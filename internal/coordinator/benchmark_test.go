@@ -42,6 +42,8 @@ func (*stubNode) GetConnection(transport.NodeID) grpc.ClientConnInterface { retu
 
 func (*stubNode) GetSilence() time.Duration { return 0 }
 
+func (*stubNode) GetNewestSchema() transport.SchemaStamp { return transport.SchemaStamp{} }
+
 func (*stubNode) IgnoreForSilence(map[transport.NodeID]bool) {}
 
 func (*stubNode) GetAddress(transport.NodeID) string                                  { return "" }

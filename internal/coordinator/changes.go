@@ -39,6 +39,13 @@ const (
 func (c *Coordinator) ReadChanges(
 	ctx context.Context, message *lagboundv1.ReadChangesRequest,
 ) (*lagboundv1.ReadChangesResponse, error) {
+	return c.readChangesSince(ctx, message, time.Now())
+}
+
+// readChangesSince counts wait_ms from start.
+func (c *Coordinator) readChangesSince(
+	ctx context.Context, message *lagboundv1.ReadChangesRequest, start time.Time,
+) (*lagboundv1.ReadChangesResponse, error) {
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -49,7 +56,7 @@ func (c *Coordinator) ReadChanges(
 	}
 	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}
 	reader.convertRecord = request.GetRecordConverter(ctx)
-	if err := reader.pollShards(ctx, time.Now().Add(parsed.Wait)); err != nil {
+	if err := reader.pollShards(ctx, start.Add(parsed.Wait)); err != nil {
 		return nil, err
 	}
 	missing := missingShardLister{coordinator: c}

@@ -3,24 +3,29 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
-	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 const schemaRefreshTimeout = time.Second
 
+var errNewerSchema = apierror.New(apierror.Unavailable, "another node has a newer schema")
+
 func dependsOnSchema(err error) bool {
 	cause, _ := errors.AsType[*apierror.Error](err)
-	return cause != nil && (cause.DependsOnSchema || isDroppedEmbeddingRefusal(cause))
+	return cause != nil && (cause.DependsOnSchema || isOutdatedEmbeddingRefusal(cause))
 }
 
-func isDroppedEmbeddingRefusal(err *apierror.Error) bool {
-	return err != nil && err.Code == apierror.InvalidArgument && strings.HasSuffix(err.Message, apierror.DroppedEmbeddingMessage)
+// isOutdatedEmbeddingRefusal reports whether a shard has refused a request for a drop or add that its encoding lacks.
+func isOutdatedEmbeddingRefusal(err *apierror.Error) bool {
+	return hasRefusalMessage(err, apierror.DroppedEmbeddingMessage) || hasRefusalMessage(err, apierror.AddedEmbeddingMessage)
+}
+
+func hasRefusalMessage(err *apierror.Error, suffix string) bool {
+	return err != nil && err.Code == apierror.InvalidArgument && strings.HasSuffix(err.Message, suffix)
 }
 
 // refreshSchema returns a schema at least as new as any committed before the
@@ -36,68 +41,28 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 	return state.Schema, nil
 }
 
-// encodeWithCurrentSchema is encodeOperations, repeated if schema was stale.
-func (c *Coordinator) encodeWithCurrentSchema(
-	ctx context.Context, schema *record.Schema, messages []*lagboundv1.Operation, size int,
-) []operation {
-	operations := encodeOperations(schema, messages, size)
-	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
-	if i < 0 {
-		return operations
+// adoptNewestSchema returns the version of the node's schema, once that is no older than any of which it has heard.
+func (c *Coordinator) adoptNewestSchema(ctx context.Context) (version uint64, err error) {
+	newest, state := c.router.GetNewestSchema(), c.cluster.GetState()
+	if state == nil {
+		return 0, nil // The request reports that.
 	}
-	current, err := c.refreshSchema(ctx, operations[i].err)
-	if err != nil {
-		for ; i < len(operations); i++ {
-			if failure := operations[i].err; failure != nil && failure.DependsOnSchema {
-				operations[i].err = apierror.From(err, apierror.Unavailable)
-			}
-		}
-	} else if current.Version != schema.Version {
-		operations = encodeOperations(current, messages, size)
-	}
-	return operations
-}
-
-// repeatWithCurrentSchema repeats the operations that a shard has refused for a dropped embedding, whose name may have
-// been added again, and the later operations on their ids. It returns operations with the new results.
-func (c *Coordinator) repeatWithCurrentSchema(
-	ctx context.Context, d *dispatcher, operations []operation, messages []*lagboundv1.Operation, size int,
-) []operation {
-	first := slices.IndexFunc(operations, func(finished operation) bool { return isDroppedEmbeddingRefusal(finished.err) })
-	if first < 0 {
-		return operations
-	}
-	isRefused := map[*operation]bool{}
-	for i := first; i < len(operations); i++ {
-		finished := &operations[i]
-		isRefused[finished] = isDroppedEmbeddingRefusal(finished.err) || finished.err != nil && isRefused[finished.previous]
-	}
-	schema, err := c.refreshSchema(ctx, operations[first].err)
-	if err != nil {
-		for i := range operations {
-			if isRefused[&operations[i]] {
-				operations[i].fail(apierror.From(err, apierror.Unavailable))
-			}
-		}
-		return operations
-	}
-	repeated := encodeOperations(schema, messages, size)
-	var pending []*operation
-	for i := range repeated {
-		if !isRefused[&operations[i]] || operations[i].mayBeApplied {
-			repeated[i] = operations[i]
-		} else if repeated[i].err == nil {
-			pending = append(pending, &repeated[i])
+	schema := state.Schema
+	if schema.Version < newest.Version {
+		if schema, err = c.refreshSchema(ctx, errNewerSchema); err != nil {
+			return 0, err
 		}
 	}
-	d.dispatch(ctx, pending, attempt{deadline: time.Now().Add(c.retryTimeout)})
-	return repeated
+	return schema.Version, nil
 }
 
 // callWithCurrentSchema requires that an error which depends on the schema leaves no effect.
 func callWithCurrentSchema[Request, Response any](ctx context.Context, c *Coordinator,
 	method func(*Coordinator, context.Context, Request) (*Response, error), message Request,
 ) (*Response, error) {
+	if _, err := c.adoptNewestSchema(ctx); err != nil {
+		return nil, err
+	}
 	response, err := method(c, ctx, message)
 	if err == nil || !dependsOnSchema(err) {
 		return response, err
@@ -106,4 +71,20 @@ func callWithCurrentSchema[Request, Response any](ctx context.Context, c *Coordi
 		return nil, err
 	}
 	return method(c, ctx, message)
+}
+
+// readWithCurrentSchema is callWithCurrentSchema for a request without an effect. It also repeats one during which the
+// node has heard of a newer schema, as the read's barriers tell it of any that a majority of a shard knows.
+func readWithCurrentSchema[Request, Response any](ctx context.Context, c *Coordinator,
+	method func(*Coordinator, context.Context, Request) (*Response, error), message Request,
+) (*Response, error) {
+	usedVersion, err := c.adoptNewestSchema(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := callWithCurrentSchema(ctx, c, method, message)
+	if c.router.GetNewestSchema().Version <= usedVersion || ctx.Err() != nil {
+		return response, err
+	}
+	return callWithCurrentSchema(ctx, c, method, message)
 }

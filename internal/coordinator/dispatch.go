@@ -31,6 +31,9 @@ type dispatcher struct {
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
 	callSize     *callSizeLimit
+	// embeddingSerial and isLookup are those of peerpb.WriteRequest.
+	embeddingSerial uint32
+	isLookup        bool
 }
 
 // attempt is the retry state of a set of operations.
@@ -192,7 +195,9 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 }
 
 func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
-	message := &peerpb.WriteRequest{Writes: make([]*peerpb.ShardWrite, len(batches))}
+	message := &peerpb.WriteRequest{
+		Writes: make([]*peerpb.ShardWrite, len(batches)), EmbeddingSerial: new(d.embeddingSerial), IsLookup: d.isLookup,
+	}
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
 	maxBytes := min(peerpb.MaxShardWriteBytes, d.callSize.getBytes()/len(batches))
 	if d.isElastic && time.Now().Before(d.smallChunkDeadline) {

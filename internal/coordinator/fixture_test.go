@@ -178,6 +178,8 @@ type connectedTransport struct{ *transport.Transport }
 
 func (connectedTransport) GetSilence() time.Duration { return 0 }
 
+func (connectedTransport) GetNewestSchema() transport.SchemaStamp { return transport.SchemaStamp{} }
+
 func (connectedTransport) IgnoreForSilence(map[transport.NodeID]bool) {}
 
 func (f *fixture) startCoordinator(node transport.NodeID) *Coordinator {

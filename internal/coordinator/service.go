@@ -9,25 +9,25 @@ import (
 )
 
 // Service is the Coordinator that the HTTP and gRPC servers call. A node's copy of the
-// schema may be stale, so it refreshes the schema and repeats a request once before it
-// reports a field as undeclared, unknown or without an index. It also ends reads early
+// schema may be stale, so it refreshes the schema and repeats a request once if it hears of a newer
+// one, and before it reports a field as undeclared, unknown or without an index. It also ends reads early
 // on a node that hears from no peer.
 type Service struct{ *Coordinator }
 
-// readUnlessIsolated is callWithCurrentSchema for a read that fails early on an
+// readUnlessIsolated is readWithCurrentSchema for a read that fails early on an
 // isolated node. With allow_partial it has its own short timeouts instead.
 func readUnlessIsolated[Request, Response any](ctx context.Context, c *Coordinator,
 	method func(*Coordinator, context.Context, Request) (*Response, error), message Request,
 ) (*Response, error) {
 	if partial, ok := any(message).(interface{ GetAllowPartial() bool }); ok && partial.GetAllowPartial() {
-		return callWithCurrentSchema(ctx, c, method, message)
+		return readWithCurrentSchema(ctx, c, method, message)
 	}
 	guarded, stop, err := c.router.GuardIsolation(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer stop()
-	response, err := callWithCurrentSchema(guarded, c, method, message)
+	response, err := readWithCurrentSchema(guarded, c, method, message)
 	if err != nil && guarded.Err() != nil && ctx.Err() == nil {
 		return nil, context.Cause(guarded)
 	}
@@ -103,7 +103,12 @@ func (s Service) CreatePurge(
 func (s Service) ReadChanges(
 	ctx context.Context, message *lagboundv1.ReadChangesRequest,
 ) (*lagboundv1.ReadChangesResponse, error) {
-	return readUnlessIsolated(ctx, s.Coordinator, (*Coordinator).ReadChanges, message)
+	start := time.Now()
+	// A repeat waits only for the rest of wait_ms.
+	read := func(c *Coordinator, ctx context.Context, _ *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+		return c.readChangesSince(ctx, message, start)
+	}
+	return readUnlessIsolated(ctx, s.Coordinator, read, message)
 }
 
 // ReadBackup implements lagboundv1.LagboundServer.

@@ -71,7 +71,7 @@ func (c *Coordinator) applyOperations(
 	if err := memory.reserveHeadroom(min(charge, int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
-	operations := c.encodeWithCurrentSchema(ctx, table.State.Schema, messages, size)
+	operations := c.encodeWithCurrentSchema(ctx, &dispatcher, messages, size)
 	pending := make([]*operation, 0, len(operations))
 	for i := range operations {
 		if operations[i].err == nil {
@@ -86,6 +86,7 @@ func (c *Coordinator) applyOperations(
 	}
 	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout)})
 	operations = c.repeatWithCurrentSchema(ctx, &dispatcher, operations, messages, size)
+	operations = c.lookUpFormerEncodings(ctx, &dispatcher, operations, messages, size)
 	// Leaders refuse elastic writes first, so those refusals must not start the shedding of others.
 	if !isElastic {
 		c.recordAdmission(operations)

@@ -12,6 +12,9 @@ type Reason = lagboundv1.ErrorReason
 // DroppedEmbeddingMessage ends a shard's refusal of a request that was resolved with an outdated schema.
 const DroppedEmbeddingMessage = "the request uses an embedding that was just dropped"
 
+// AddedEmbeddingMessage ends a leader's refusal of a write whose coordinator has missed the add of an embedding.
+const AddedEmbeddingMessage = "the write was encoded before an embedding was added"
+
 // WithReason returns a copy of e that has reason.
 func (e *Error) WithReason(reason Reason) *Error {
 	clone := *e

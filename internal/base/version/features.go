@@ -9,6 +9,9 @@ type Feature struct {
 
 // The features of Current. The next release deletes them, together with the code that runs while they are inactive.
 var (
+	// ResultLookups asks a leader for a write's saved results, which the previous release would take for a write.
+	ResultLookups = Feature{"lookups of saved results", Current}
+
 	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
 	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
 

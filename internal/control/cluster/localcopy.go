@@ -241,6 +241,7 @@ func (m *Manager) bootstrapReplicasLocked(state *metadata.EncodedState) error {
 func (m *Manager) updateTransport(previous, state *metadata.State) {
 	local, peers := m.incarnation.Load(), m.config.Transport
 	peers.SetClusterID(local.resolve(state).ID)
+	peers.AnnounceSchema(getSchemaStamp(state))
 	peers.AllowPreviousRelease(state.AllowsPreviousRelease())
 	if local.detachedID != 0 {
 		return

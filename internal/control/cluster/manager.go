@@ -184,7 +184,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.discoverer.Run, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runFinalizationLoop,
+		m.runReservationLoop, m.runFinalizationLoop, m.runAnnouncedSchemaLoop,
 	} {
 		m.loops.Go(loop)
 	}

@@ -100,6 +100,7 @@ func (m *Manager) swapState(
 ) (result *metadata.State, isApplied bool, err error) {
 	updateID := rand.Uint64()
 	next.Version, next.ClusterVersion = base.Version+1, next.GetClusterVersion()
+	next.RecordFormerEmbeddings(base.Schema, time.Now())
 	next.UpdateIDs = metadata.AppendToHistory(base.UpdateIDs, updateID, metadata.UpdateHistoryLength)
 	encoded, err := metadata.EncodeState(next)
 	if err != nil {

@@ -33,6 +33,8 @@ func (firstNode) TryStartCall(
 
 func (firstNode) GetSilence() time.Duration { return 0 }
 
+func (firstNode) GetNewestSchema() transport.SchemaStamp { return transport.SchemaStamp{} }
+
 func (firstNode) IgnoreForSilence(map[transport.NodeID]bool) {}
 
 func (firstNode) GetAddress(transport.NodeID) string                                  { return "" }

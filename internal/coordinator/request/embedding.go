@@ -31,13 +31,10 @@ func findEmbedding(schema *record.Schema, parameter, name string) (record.Embedd
 }
 
 // validateEmbedding checks the values of a query, or with isStored of a write. The caller names the parameter with
-// addParameter.
+// addParameter. The name may have been dropped and added again, so most errors depend on the schema.
 func validateEmbedding(embedding record.EmbeddingSpec, values []float32, isStored bool) error {
 	if len(values) != embedding.Dimensions {
-		err := apierror.New(apierror.InvalidArgument, " has %d dimensions, expected %d", len(values), embedding.Dimensions)
-		// The name may have been dropped and added again, which is impossible for a single embedding of release 0.5.0.
-		err.DependsOnSchema = embedding.PartID != record.EmbeddingPart
-		return err
+		return newSchemaError(apierror.InvalidArgument, " has %d dimensions, expected %d", len(values), embedding.Dimensions)
 	}
 	findFirstAtLeast := func(limit float64) int {
 		return slices.IndexFunc(values, func(value float32) bool { return !(math.Abs(float64(value)) < limit) })
@@ -49,14 +46,16 @@ func validateEmbedding(embedding record.EmbeddingSpec, values []float32, isStore
 		return newInvalidError("[%d] is %v, expected a finite float32", index, values[index])
 	case isRounded && largest >= vector.Float16Overflow:
 		index := findFirstAtLeast(vector.Float16Overflow)
-		return newInvalidError("[%d] is %v, which rounds to infinity as float16, expected a magnitude below %d",
+		return newSchemaError(apierror.InvalidArgument,
+			"[%d] is %v, which rounds to infinity as float16, expected a magnitude below %d",
 			index, values[index], vector.Float16Overflow)
 	case embedding.Metric != vector.Cosine:
 		return nil
 	case largest == 0:
-		return newInvalidError(" is a zero vector, expected a non-zero one under the cosine metric")
+		return newSchemaError(apierror.InvalidArgument, " is a zero vector, expected a non-zero one under the cosine metric")
 	case isRounded && largest <= vector.Float16Underflow:
-		return newInvalidError(" rounds to a zero vector as float16, expected a non-zero one under the cosine metric")
+		return newSchemaError(apierror.InvalidArgument,
+			" rounds to a zero vector as float16, expected a non-zero one under the cosine metric")
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -14,11 +15,17 @@ type incarnation struct {
 	// ctx ends when the node enters another incarnation.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// newestSchema is never nil.
+	newestSchema atomic.Pointer[SchemaStamp]
+	// refutedSchema, unless nil, was announced although the metadata group has not committed it.
+	refutedSchema atomic.Pointer[SchemaStamp]
 }
 
 func newIncarnation(id uint64) *incarnation {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &incarnation{id: id, ctx: ctx, cancel: cancel}
+	entered := &incarnation{id: id, ctx: ctx, cancel: cancel}
+	entered.newestSchema.Store(&SchemaStamp{})
+	return entered
 }
 
 // SetClusterID sets the incarnation of the cluster that this node belongs to, and ends the streams of its previous

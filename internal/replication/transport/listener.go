@@ -159,5 +159,6 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 	if err := stream.Send(nil, nil); err != nil {
 		return err
 	}
+	t.enableAnnouncements(stream, header)
 	return handler(t.ctx, sender, stream)
 }

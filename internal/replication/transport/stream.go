@@ -26,7 +26,7 @@ const (
 	lengthBytes     = 4
 	readBufferBytes = 8 << 10
 	// maxCopiedBytes is the largest frame that is copied to be sent in one write.
-	maxCopiedBytes = 256<<10 - lengthBytes
+	maxCopiedBytes = 256<<10 - 2*lengthBytes - announcementBytes
 	maxHelloBytes  = 4 << 10
 	// A frame up to maxUnchargedFrameBytes is not charged to a budget, unless it is sent
 	// behind a backlog. The receiver of a larger one waits at most frameBudgetTimeout for it.
@@ -52,6 +52,10 @@ type Stream struct {
 	peer NodeID
 	// stopWatching, if not nil, unregisters the stream from its incarnation. It is set before the stream is shared.
 	stopWatching func() bool
+	// announcer is nil unless both ends have handshakeVersion. It is set before the stream is shared.
+	announcer *Transport
+	// announced is the last SchemaStamp that was sent. sendMutex guards it.
+	announced *SchemaStamp
 }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
@@ -71,9 +75,10 @@ func (s *Stream) Send(header, body []byte) error {
 	if size > maxCopiedBytes {
 		copiedBytes = 0
 	}
-	buffer := BufferPool.Get(lengthBytes + len(header) + copiedBytes)
+	buffer := BufferPool.Get(2*lengthBytes + announcementBytes + len(header) + copiedBytes)
 	defer BufferPool.Put(buffer)
-	start := append(append(binary.LittleEndian.AppendUint32((*buffer)[:0], uint32(size)), header...), body[:copiedBytes]...)
+	start, stamp := s.appendAnnouncement((*buffer)[:0])
+	start = append(append(binary.LittleEndian.AppendUint32(start, uint32(size)), header...), body[:copiedBytes]...)
 	if s.budgets != nil && (size > maxUnchargedFrameBytes || s.GetBacklogBytes() > 0) {
 		reserved, err := s.budgets.tryReserve(size)
 		if err != nil {
@@ -81,6 +86,7 @@ func (s *Stream) Send(header, body []byte) error {
 		}
 		defer s.socket.releaseAfterBacklog(reserved)
 	}
+	s.announced = stamp
 	_, err := s.writer.Write(start)
 	if err == nil && copiedBytes < len(body) {
 		_, err = s.writer.Write(body)
@@ -138,6 +144,11 @@ func (s *Stream) ReceiveOrSkip(budget *memory.Budget, consume func(frame []byte)
 
 func (s *Stream) readLength(limit int) (int, error) {
 	header, err := s.reader.Peek(lengthBytes)
+	for err == nil && s.announcer != nil && binary.LittleEndian.Uint32(header) == announcementLength {
+		if err = s.readAnnouncement(); err == nil {
+			header, err = s.reader.Peek(lengthBytes)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -197,6 +208,7 @@ func (t *Transport) dialWithHeader(ctx context.Context, address, header, name st
 		stream.Close()
 		return nil, err
 	}
+	t.enableAnnouncements(stream, header)
 	return stream, nil
 }
 

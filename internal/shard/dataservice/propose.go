@@ -65,7 +65,7 @@ func (s *Service) waitForWrite(
 	return result, refusal
 }
 
-// readSavedResults answers the repeat of an applied write, which a shard without space cannot log again.
+// readSavedResults answers the repeat of an applied write without the log, which a shard may have no space for.
 // It returns refusal if no operation has been applied.
 func (s *Service) readSavedResults(
 	ctx context.Context, write *statemachine.Write, refusal *peerpb.Refusal,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -25,6 +26,9 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			writes[i].EnableFullResults(write.GetHasSuccessors())
 		}
 	}
+	if request.GetIsLookup() {
+		return s.lookUpResults(ctx, writes), nil
+	}
 	s.refreshRecordLimits(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
@@ -33,32 +37,46 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		replica, refusal := s.findReplica(write.GetRange())
 		if isExpired {
 			refusal = s.refuse(write.GetRange(), shard.ErrDeadlinePassed)
+		} else if request.EmbeddingSerial != nil && *request.EmbeddingSerial < s.config.Transport.GetNewestSchema().EmbeddingSerial {
+			// Such a write could neither remove nor protect the new embedding.
+			refusal = s.refuse(write.GetRange(), apierror.New(apierror.InvalidArgument, apierror.AddedEmbeddingMessage))
 		}
-		response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
-		if refusal == nil {
+		if refusal != nil {
+			response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
+		} else {
 			write.Deadline = deadline
 			proposals[i] = s.proposeWrite(replica, write, request.GetWrites()[i].GetElastic())
 		}
 	}
 	for i, proposal := range proposals {
-		if proposal == nil {
-			continue
-		}
-		result := response.Results[i]
-		var applied statemachine.Result
-		applied, result.Refusal = s.waitForWrite(ctx, writes[i], proposal)
-		result.Versions, result.Found = applied.Versions, applied.Found
-		result.Details = encodeDetails(applied.Details)
-		for _, failure := range applied.Errors {
-			result.Errors = append(result.Errors, &peerpb.OperationError{
-				Index: uint32(failure.Index), Error: failure.Error.ToProto(),
-			})
+		if proposal != nil {
+			response.Results[i] = encodeWriteResult(s.waitForWrite(ctx, writes[i], proposal))
 		}
 	}
 	if request.GetDeadline() != nil {
 		response.StartToken = peerpb.NewStartToken(ctx)
 	}
 	return response, nil
+}
+
+// lookUpResults serves a request with is_lookup.
+func (s *Service) lookUpResults(ctx context.Context, writes []*statemachine.Write) *peerpb.WriteResponse {
+	response := &peerpb.WriteResponse{}
+	for _, write := range writes {
+		absence := s.refuse(write.GetRange(), apierror.New(apierror.NotFound, "the operation has no saved result"))
+		response.Results = append(response.Results, encodeWriteResult(s.readSavedResults(ctx, write, absence)))
+	}
+	return response
+}
+
+func encodeWriteResult(applied statemachine.Result, refusal *peerpb.Refusal) *peerpb.ShardWriteResult {
+	result := &peerpb.ShardWriteResult{
+		Refusal: refusal, Versions: applied.Versions, Found: applied.Found, Details: encodeDetails(applied.Details),
+	}
+	for _, failure := range applied.Errors {
+		result.Errors = append(result.Errors, &peerpb.OperationError{Index: uint32(failure.Index), Error: failure.Error.ToProto()})
+	}
+	return result
 }
 
 // encodeDetails allocates the messages together, because every increment of a batch has one.

@@ -27,6 +27,8 @@ type State struct {
 	ReplicaCount int            `json:"replica_count"`
 	// ClusterVersion only rises. It is 0 in a cluster from before release 0.6.0, so use GetClusterVersion.
 	ClusterVersion version.Version `json:"cluster_version,omitempty"`
+	// FormerEmbeddings starts with the newest, and is never modified. An update by release 0.6.0 drops it.
+	FormerEmbeddings []FormerEmbeddings `json:"former_embeddings,omitempty"`
 
 	Nodes            []Node `json:"nodes"`
 	InitialNodeCount int    `json:"initial_node_count"`

@@ -1,0 +1,46 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
+
+const (
+	maxFormerEmbeddingSets = 4
+	// formerEmbeddingsRetention exceeds that of the saved results of idempotency keys.
+	formerEmbeddingsRetention = time.Hour
+)
+
+// FormerEmbeddings has the members of a record.Schema that declare embeddings, as they were before ReplacedAt.
+// The encoding of a write depends on them, and so does the fingerprint of its saved result.
+type FormerEmbeddings struct {
+	Dimensions int                    `json:"dimensions,omitempty"`
+	Metric     vector.Metric          `json:"metric,omitempty"`
+	Embeddings []record.EmbeddingSpec `json:"embeddings,omitempty"`
+	// ReplacedAt is in Unix seconds.
+	ReplacedAt int64 `json:"replaced_at"`
+}
+
+// RecordFormerEmbeddings remembers the embeddings of previous, if s has added or dropped one.
+func (s *State) RecordFormerEmbeddings(previous *record.Schema, now time.Time) {
+	if s.Schema.LastEmbeddingSerial != previous.LastEmbeddingSerial || s.Schema.DropCount != previous.DropCount {
+		former := FormerEmbeddings{previous.Dimensions, previous.Metric, previous.Embeddings, now.Unix()}
+		keptCount := min(len(s.FormerEmbeddings), maxFormerEmbeddingSets-1)
+		s.FormerEmbeddings = slices.Concat([]FormerEmbeddings{former}, s.FormerEmbeddings[:keptCount])
+	}
+}
+
+// ListFormerSchemas returns the schema with each set of embeddings under which a saved result may have been encoded.
+func (s *State) ListFormerSchemas(now time.Time) (schemas []*record.Schema) {
+	for _, former := range s.FormerEmbeddings {
+		if now.Sub(time.Unix(former.ReplacedAt, 0)) < formerEmbeddingsRetention {
+			schema := *s.Schema
+			schema.Dimensions, schema.Metric, schema.Embeddings = former.Dimensions, former.Metric, former.Embeddings
+			schemas = append(schemas, &schema)
+		}
+	}
+	return schemas
+}
