@@ -63,6 +63,7 @@ func (r *run) startFields(saved backfillPosition, storedSchema *record.Schema) e
 		Complete: indexed &^ saved.Fields, Pending: saved.Fields,
 		HasPendingComponents: len(r.index.ListPendingIDs()) > 0,
 	})
+	r.noteRepeatedAdds(r.builder.GetSchema())
 	if storedSchema != nil {
 		if err := r.indexFields(storedSchema); err != nil {
 			return err

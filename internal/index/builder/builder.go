@@ -118,7 +118,6 @@ func New(config Config) *Builder {
 	}
 	b.attached, b.batchDue = make(chan struct{}, 1), make(chan struct{}, 1)
 	b.fittingFields = record.CollectFieldIDs(config.Index.Schema.ListIndexedFields()) &^ config.Index.Schema.Building
-	b.provisional.addCounts = config.Index.Schema.AddCounts
 	b.schema.Store(config.Index.Schema)
 	return b
 }

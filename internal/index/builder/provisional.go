@@ -6,8 +6,10 @@ import "github.com/lagbound/lagbound/internal/base/record"
 // not fit: no leader has admitted those against this node's memory. Until the node has caught up, a lack of memory
 // suspends these fields instead of stopping the whole index.
 type provisionalFields struct {
-	fields record.FieldSet
-	// addCounts is record.Schema.AddCounts of the last schema.
+	// saved has those of fields that a restart could not tell from the schema.
+	fields, saved record.FieldSet
+	// addCounts is record.Schema.AddCounts of the last schema. It is empty at the start, because the checkpoint may
+	// precede a drop and an add that the stored schema has.
 	addCounts map[record.FieldID]uint32
 }
 
@@ -15,16 +17,17 @@ type provisionalFields struct {
 func (r *run) markProvisional(fields record.FieldSet) {
 	if fields != 0 {
 		r.builder.provisional.fields |= fields
+		r.builder.provisional.saved |= fields
 		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= fields })
 	}
 }
 
-// noteRepeatedAdds marks the columns whose drop and second add the node has missed.
+// noteRepeatedAdds marks the fields whose drop and second add the index may have missed.
 func (r *run) noteRepeatedAdds(schema *record.Schema) {
 	provisional := &r.builder.provisional
-	for _, field := range r.index.GetFields() {
-		if schema.AddCounts[field.ID] != provisional.addCounts[field.ID] {
-			r.markProvisional(record.NewFieldSet(field.ID))
+	for id, count := range schema.AddCounts {
+		if count != provisional.addCounts[id] {
+			provisional.fields |= record.NewFieldSet(id)
 		}
 	}
 	provisional.addCounts = schema.AddCounts
@@ -37,8 +40,8 @@ func (r *run) confirmProvisionalFields() {
 		return
 	}
 	if readyCount, _ := b.countFeeds(); readyCount == len(b.listFeeds()) && b.isCaughtUp() {
-		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= provisional.fields })
-		provisional.fields = 0
+		r.updateFieldStatus(func(status *FieldStatus) { status.Unsaved |= provisional.saved })
+		provisional.fields, provisional.saved = 0, 0
 	}
 }
 
@@ -58,7 +61,7 @@ func (r *run) suspendProvisionalFields() (hasWorked bool, err error) {
 
 // getSavedPosition has the provisional fields as pending, because a checkpoint has no other state for them.
 func (r *run) getSavedPosition() backfillPosition {
-	if fields := r.getProvisionalColumns(); fields&^r.backfill.Fields != 0 {
+	if fields := r.getProvisionalColumns() & r.builder.provisional.saved; fields&^r.backfill.Fields != 0 {
 		return backfillPosition{Fields: r.backfill.Fields | fields}
 	}
 	return r.backfill.backfillPosition

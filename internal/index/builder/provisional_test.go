@@ -19,7 +19,7 @@ import (
 func TestMissedAddStaysSuspendableUntilTheNodeHasCaughtUp(t *testing.T) {
 	dropped, added := *machinetest.Schema, *machinetest.Schema
 	dropped.Dropped = record.NewFieldSet(1)
-	added.Version, added.AddCounts = 3, map[record.FieldID]uint32{1: 1}
+	added.Version = 3
 	for name, scenario := range map[string]struct {
 		stored                  *record.Schema
 		isRestarted, isCaughtUp bool
@@ -27,9 +27,14 @@ func TestMissedAddStaysSuspendableUntilTheNodeHasCaughtUp(t *testing.T) {
 		"missed the drop and the add":   {stored: machinetest.Schema},
 		"missed only the add":           {stored: &dropped},
 		"restarted while it was behind": {stored: machinetest.Schema, isRestarted: true},
+		"restarted after only the add":  {stored: &dropped, isRestarted: true},
 		"caught up before the writes":   {stored: machinetest.Schema, isCaughtUp: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			added := added
+			if scenario.stored != &dropped {
+				added.AddCounts = map[record.FieldID]uint32{1: 1}
+			}
 			var isCaughtUp atomic.Bool
 			fs, puts := vfs.NewMem(), newKeywordPuts(12_000)
 			start := func(stored *record.Schema) *testNode {
