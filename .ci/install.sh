@@ -5,11 +5,13 @@ mkdir -p "$cache_directory"
 
 install_debian_packages() {
   command -v apt-get >/dev/null && [[ $EUID == 0 ]] || return 0
-  ! hash chromium promtool ip nft strace mkfs.ext4 mkfs.xfs qemu-aarch64 2>/dev/null || return 0
+  ! hash chromium promtool ip nft strace mkfs.ext4 mkfs.xfs qemu-aarch64 2>/dev/null ||
+    [[ ! -d /usr/share/snowball || ! -f /usr/share/unicode/UnicodeData.txt ]] || return 0
   apt-get update -qq
-  # Chromium is for the browser tests, and QEMU for the arm64 kernels. The known bugs' scripts inject faults with the others.
+  # Chromium is for the browser tests, and QEMU for the arm64 kernels. The known bugs' scripts inject faults with the other programs.
+  # The two data packages are for the text analyzers' tests.
   DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends \
-    chromium iproute2 nftables strace e2fsprogs xfsprogs qemu-user >/dev/null
+    chromium iproute2 nftables strace e2fsprogs xfsprogs qemu-user snowball-data unicode-data >/dev/null
   # The alert rules' tests need promtool. Installing its package would start a Prometheus server.
   cd "$cache_directory"
   apt-get download -qq prometheus

@@ -22,7 +22,7 @@ or one that we found in the libraries' output. `expansion/acceptance_test.go` an
 | Katakana and Hangul | one term for a whole run | Bigrams, and also single Han characters. |
 
 Some cases remain open by choice. `t shirt` does not find `tshirt`, and German compounds and `oe` for `ö` need synonyms.
-`8,9,10` is one number. A stemmer does not know brands, so `converse` matches `conversation`. A dictionary for Japanese
+[Version 2](words-in-the-text-index.md) changes some of these rules. A stemmer does not know brands, so `converse` matches `conversation`. A dictionary for Japanese
 (`kagome`) would add 23 MB to the executable.
 
 ## Freezing the rules

@@ -19,8 +19,11 @@ import (
 const (
 	// suggestionBatchSize bounds the completions that one call tries.
 	suggestionBatchSize = peerpb.MaxTextQueryCount
-	// The first match of a candidate may be stale, or have other words with the same stems. For up to maxRetriedCandidates
-	// candidates, a request then reads retryMatchCount matches.
+	// A match of a candidate may have other words with the same stems. The request then excludes those, and reads
+	// refinedMatchCount further matches.
+	refinedMatchCount = 4
+	// A match may also be stale, or come from an index without word terms. For up to maxRetriedCandidates candidates, a
+	// request then reads retryMatchCount matches.
 	maxRetriedCandidates, retryMatchCount = 16, 64
 )
 
@@ -62,6 +65,8 @@ type suggestionCandidate struct {
 	expansion.Suggestion
 	keys        []record.Key
 	isConfirmed bool
+	// isRefined says that Excluded has grown since keys was set, and isRetried that keys has had retryMatchCount matches.
+	isRefined, isRetried bool
 	// substitute, unless it is empty, is a confirmed suggestion with another word of the same stem.
 	substitute string
 }
@@ -122,19 +127,31 @@ func (f *suggestionFinder) appendConfirmed(
 	return texts, nil
 }
 
+// confirmWithRetry ends, because the Excluded of a candidate has a limit on its terms.
 func (f *suggestionFinder) confirmWithRetry(ctx context.Context, candidates []*suggestionCandidate) error {
-	if err := f.confirmCandidates(ctx, candidates); err != nil {
-		return err
+	for len(candidates) > 0 {
+		if err := f.confirmCandidates(ctx, candidates); err != nil {
+			return err
+		}
+		var refined, retried []*suggestionCandidate
+		for _, candidate := range candidates {
+			switch {
+			case candidate.isConfirmed || len(candidate.keys) == 0:
+			case candidate.isRefined:
+				refined = append(refined, candidate)
+			case !candidate.isRetried && f.retriedCount < maxRetriedCandidates:
+				retried, candidate.isRetried, f.retriedCount = append(retried, candidate), true, f.retriedCount+1
+			}
+		}
+		if err := f.findMatches(ctx, refined, refinedMatchCount); err != nil {
+			return err
+		}
+		if err := f.findMatches(ctx, retried, retryMatchCount); err != nil {
+			return err
+		}
+		candidates = slices.Concat(refined, retried)
 	}
-	retried := slices.DeleteFunc(slices.Clone(candidates), func(candidate *suggestionCandidate) bool {
-		return candidate.isConfirmed
-	})
-	retried = retried[:min(len(retried), maxRetriedCandidates-f.retriedCount)]
-	f.retriedCount += len(retried)
-	if err := f.findMatches(ctx, retried, retryMatchCount); err != nil {
-		return err
-	}
-	return f.confirmCandidates(ctx, retried)
+	return nil
 }
 
 // findMatches sets the keys of each candidate to at most matchCount matches.
@@ -144,7 +161,10 @@ func (f *suggestionFinder) findMatches(ctx context.Context, candidates []*sugges
 	}
 	queries := make([]*peerpb.TextQuery, len(candidates))
 	for i, candidate := range candidates {
-		queries[i], candidate.keys = request.NewTextMessage(f.text.componentID, candidate.Query), nil
+		queries[i], candidate.keys, candidate.isRefined = request.NewTextMessage(f.text.componentID, candidate.Query), nil, false
+		if len(candidate.Excluded.Clauses) > 0 {
+			queries[i].ExcludedQuery = candidate.Excluded.AppendEncoding(nil)
+		}
 	}
 	gather := routing.Gather[[][]byte]{
 		Router: f.router, CallTimeout: f.indexTimeout, RetryTimeout: f.retryTimeout,
@@ -191,6 +211,9 @@ func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*
 		if candidate := owners[index]; !candidate.isConfirmed {
 			f.text.analyzeRecord(f.words, &base)
 			candidate.isConfirmed = !slices.ContainsFunc(candidate.Words, lacksWord)
+			if !candidate.isConfirmed && f.text.parser.ExcludeOtherWords(&candidate.Suggestion, f.iterateWords) {
+				candidate.isRefined = true
+			}
 			if statistics := f.text.statistics; candidate.substitute == "" && statistics.HasSampledWords() &&
 				!candidate.isConfirmed && !slices.ContainsFunc(candidate.Words[:len(candidate.Words)-1], lacksWord) {
 				candidate.substitute = f.text.parser.FindSubstitute(statistics, candidate.Suggestion, f.iterateWords)

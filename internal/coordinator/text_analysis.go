@@ -45,10 +45,7 @@ func (r *textResources) getAnalysis(schema *record.Schema) (*textAnalysis, error
 	if err != nil {
 		return nil, err
 	}
-	parser, err := expansion.NewParser(kind.Analyzer, schema.Text.Synonyms)
-	if err != nil {
-		return nil, err
-	}
+	parser := expansion.NewParser(kind.Analyzer, schema.Text.Synonyms)
 	r.analysis = &textAnalysis{schemaVersion: schema.Version, componentID: schema.Text.Index.ID, kind: kind, parser: parser}
 	r.analysis.batches.New = func() any { return bm25.NewBatch(kind.Analyzer, kind.ListParameters()) }
 	return r.analysis, nil

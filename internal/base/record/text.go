@@ -5,7 +5,8 @@ import "slices"
 // TextSettings holds what applies to all text fields. A change replaces its slices and pointers, which copies of the
 // schema share.
 type TextSettings struct {
-	// Language is the declared language, and Analyzer the name of its rules. Both are empty without stemming.
+	// Language is the declared language, and Analyzer the name of its rules. An empty Analyzer is version 1 without a
+	// language.
 	Language string `json:"language,omitempty"`
 	Analyzer string `json:"analyzer,omitempty"`
 	// Synonyms lists groups of phrases that stand for each other in a query.

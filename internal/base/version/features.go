@@ -12,6 +12,12 @@ var (
 	// ResultLookups asks a leader for a write's saved results, which the previous release would take for a write.
 	ResultLookups = Feature{"lookups of saved results", Current}
 
+	// TextAnalyzers gives a text index an analyzer of version 2.
+	TextAnalyzers = Feature{"text analyzers of version 2", Current}
+
+	// RepeatedSynonyms counts a synonym of a phrase once, also if several phrases or groups supply it.
+	RepeatedSynonyms = Feature{"a phrase that has more than 32 synonyms if repeated ones count", Current}
+
 	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
 	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
 

@@ -56,7 +56,9 @@ func parseInitRequest(request *lagboundv1.InitRequest) (*initOptions, error) {
 		}
 		schema.Dropped |= record.NewFieldSet(field.ID)
 	}
-	schema.InitializeTextIndex()
+	if err := textschema.InitializeIndex(schema, version.Current); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
+	}
 	replicaCount := cmp.Or(request.GetReplicas(), defaultReplicaCount)
 	nodeCount := cmp.Or(request.GetExpectNodes(), replicaCount)
 	lagBoundMs := cmp.Or(request.GetLagBoundMs(), uint64(defaultLagBound.Milliseconds()))
@@ -166,6 +168,9 @@ func (m *Manager) createCluster(ctx context.Context, proposer *proposer, cluster
 		return err
 	}
 	state := newInitialState(clusterID, nodes, options)
+	if err := textschema.InitializeIndex(state.Schema, state.GetClusterVersion()); err != nil {
+		return apierror.From(err, apierror.InvalidArgument)
+	}
 	proposal, err := metadata.EncodeState(state)
 	if err != nil {
 		return err

@@ -49,6 +49,7 @@ type Manager struct {
 func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
 	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
 	manager.tasks.Start(manager.superviseBackfills)
+	manager.tasks.Start(manager.superviseTextUpgrade)
 	return manager
 }
 
@@ -86,6 +87,7 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 		if err != nil || wasDeclared && !schema.Dropped.Contains(field.ID) {
 			return err
 		}
+		textschema.CancelUpgrade(schema)
 		if err := m.checkBuildLimit(ctx, state); err != nil {
 			return err
 		}
@@ -196,6 +198,9 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 				return apierror.New(apierror.InvalidArgument,
 					"%s %d uses the index on %q; wait for it or cancel it", job.GetKind(), job.ID, name)
 			}
+		}
+		if field.LogicalType == record.Text {
+			textschema.CancelUpgrade(state.Schema)
 		}
 		state.Schema.Dropped |= record.NewFieldSet(field.ID)
 		state.Schema.Building &^= record.NewFieldSet(field.ID)

@@ -206,7 +206,7 @@ func (m *Manager) DescribeIndexes(
 			warnings = append(warnings, cluster.DescribeBlockedBackfill(node.Name, reason))
 		}
 	}
-	return indexes, warnings
+	return indexes, append(warnings, m.listUpgradeWarnings(ctx, state)...)
 }
 
 func (r reports) computeProgress(id record.FieldID) float64 {

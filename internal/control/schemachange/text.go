@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -50,13 +51,19 @@ func (m *Manager) AdoptTextSettings(ctx context.Context, message *lagboundv1.Sch
 func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) error) error {
 	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		schema := state.Schema
-		previous := schema.Text.NextIndex
-		isBuildingOther := schema.IsBuilding() && previous == nil
-		if err := change(schema); err != nil {
-			return apierror.From(err, apierror.InvalidArgument)
+		previous := schema.Text
+		isBuildingOther := schema.IsBuilding() && previous.NextIndex == nil
+		err := change(schema)
+		if err == nil {
+			textschema.PlanIndex(schema, state.GetClusterVersion())
+			if schema.Text.Language != previous.Language || !slices.EqualFunc(schema.Text.Synonyms, previous.Synonyms, slices.Equal) {
+				err = textschema.CheckSynonyms(schema, state.GetClusterVersion())
+			}
 		}
-		switch schema.PlanTextIndex(); {
-		case schema.Text.NextIndex == nil || schema.Text.NextIndex == previous:
+		switch {
+		case err != nil:
+			return apierror.From(err, apierror.InvalidArgument)
+		case schema.Text.NextIndex == nil || schema.Text.NextIndex == previous.NextIndex:
 			return nil
 		case isBuildingOther:
 			return newBuildLimitError()

@@ -145,7 +145,8 @@ func (q *TextQuery) appendResolution(buffer []byte) []byte {
 	return wire.AppendBool(buffer, false)
 }
 
-// readResolution sets Resolution from a cursor, unless q is nil or the cursor's text index has been replaced.
+// readResolution sets Resolution from a cursor, or Options.Previous if the cursor's text index has been replaced.
+// q may be nil.
 func (q *TextQuery) readResolution(schema *record.Schema, decoder *wire.Decoder) {
 	if q == nil {
 		return
@@ -165,5 +166,7 @@ func (q *TextQuery) readResolution(schema *record.Schema, decoder *wire.Decoder)
 	}
 	if componentID == uint64(schema.Text.Index.ID) {
 		*q = *q.Resolve(schema, attempt)
+	} else {
+		q.Options.Previous = &attempt
 	}
 }

@@ -5,6 +5,7 @@ package textstats
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -65,19 +66,27 @@ type Manager struct {
 	started chan struct{}
 	// producer belongs to the goroutine of runUpdates.
 	producer producer
+	// saveRequests wakes runSaves, to whose goroutine savedDigest belongs. That is zero if there is no file.
+	saveRequests chan struct{}
+	savedDigest  [sha256.Size]byte
 }
 
 // NewManager loads the stored statistics, and returns a manager that must be closed.
 func NewManager(config Config) *Manager {
-	m := &Manager{config: config, tasks: concurrent.NewGroup(), producer: producer{config: config}, started: make(chan struct{})}
+	m := &Manager{
+		config: config, tasks: concurrent.NewGroup(), producer: producer{config: config},
+		started: make(chan struct{}), saveRequests: make(chan struct{}, 1),
+	}
 	m.loadFile()
 	m.tasks.Start(m.runUpdates)
+	m.tasks.Start(m.runSaves)
 	return m
 }
 
 // Close stops the updates, and releases the memory.
 func (m *Manager) Close() {
 	m.tasks.Stop()
+	m.saveFile()
 	m.replaceStatistics(nil)
 }
 
@@ -167,19 +176,23 @@ func listProducerCandidates(members []metadata.Node) []metadata.Node {
 
 // updateStatistics takes the statistics from the first member that has or can build some. All nodes try the members in
 // the same order, and so choose alike. If this node fails to build them, it copies them from a later member, but still
-// returns the failure: two nodes that copy from each other would never be updated.
+// returns the failure: two nodes that copy from each other would never be updated. A node passes over a slow or
+// suspect member before it, whose statistics may have stopped changing.
 func (m *Manager) updateStatistics(ctx context.Context, state *metadata.State) (err error) {
 	var buildError error
-	for _, node := range listProducerCandidates(state.Nodes) {
+	candidates := listProducerCandidates(state.Nodes)
+	selfIndex := slices.IndexFunc(candidates, func(node metadata.Node) bool { return node.ID == m.config.Self })
+	if selfIndex < 0 {
+		selfIndex = len(candidates) - 1
+	}
+	for i, node := range candidates {
+		if i < selfIndex && !m.config.Router.IsHealthy(node.ID) {
+			continue
+		}
 		var next *termstats.Statistics
 		if node.ID == m.config.Self {
 			next, err = m.producer.buildIfDue(ctx, state)
 			buildError = err
-			// The sample depends on the cover, which a restart changes. That must not change corrections or suggestions.
-			if next != nil && next.DiffersOnlyInSample(m.GetStatistics()) {
-				releaseStatistics(m.config.Budget, next)
-				next = nil
-			}
 		} else if next, err = m.fetchStatistics(ctx, node.ID); err == nil {
 			m.producer.forgetBuild()
 		}

@@ -64,7 +64,7 @@ func TestStatisticsReportConcurrentChanges(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, m *model) {
 		m.runWriterSteps(200)
 		m.table.beforeRead = func() { m.runWriterSteps(5) }
-		_, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20))
+		_, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20), 1<<30)
 		require.NoError(t, err)
 		assert.False(t, isExact)
 	})

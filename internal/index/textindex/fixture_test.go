@@ -168,7 +168,7 @@ type fixture struct {
 
 // newConfig has a title of weight 3 and a description. It checks that the test releases all memory.
 func newConfig(t testing.TB, table *testTable, budgetBytes int64, meanLengths [2]float64) Config {
-	english, err := analyzer.New("en@1")
+	english, err := analyzer.New("en@2")
 	require.NoError(t, err)
 	config := Config{Analyzer: english, Table: table, Budget: memory.NewBudget("text", budgetBytes), MaxRows: len(table.ids)}
 	for i, weight := range []float64{3, 1} {

@@ -256,7 +256,7 @@ func (m *model) countFrequencies() map[string]int {
 
 func (m *model) checkTerms() {
 	frequencies := m.countFrequencies()
-	statistics, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20))
+	statistics, isExact, err := m.index.BuildStatistics(m.table.newSource(), memory.NewBudget("scratch", 1<<20), 1<<30)
 	require.NoError(m.t, err)
 	require.True(m.t, isExact)
 	require.Len(m.t, m.records, statistics.GetDocumentCount()+m.countEmptyRecords())

@@ -22,7 +22,7 @@ var readPattern = flag.String("text.reads", "", "regular expression that selects
 // resolveQueries keeps the queries of up to 4 terms, and adds the last word of each that has two words.
 func (l *lifecycle) resolveQueries(records []dataRecord) (queries []textquery.Query) {
 	start := getThreadTime()
-	statistics, _, err := l.index.BuildStatistics(l.table.newSource(), memory.NewBudget("scratch", 1<<30))
+	statistics, _, err := l.index.BuildStatistics(l.table.newSource(), memory.NewBudget("scratch", 1<<30), 1<<30)
 	require.NoError(l.t, err)
 	fmt.Printf("statistics: %v, %d bytes\n", getThreadTime()-start, len(statistics.GetEncoding()))
 	for _, record := range records {

@@ -36,7 +36,7 @@ func readJudgments(b *testing.B) map[string]map[string]int {
 }
 
 func computeMeanLengths(b *testing.B, records []dataRecord) (meanLengths [2]float64) {
-	plain, err := analyzer.New("none@1")
+	plain, err := analyzer.New("none@2")
 	require.NoError(b, err)
 	tokenizer := plain.NewTokenizer()
 	for _, record := range records {
@@ -60,28 +60,19 @@ func computeDCG(grades []int) (sum float64) {
 
 // indexRecords returns the statistics of their terms and words.
 func (f *fixture) indexRecords(records []dataRecord) *termstats.Statistics {
-	scratchBudget := memory.NewBudget("scratch", 1<<30)
-	words, err := termstats.NewWordCounter(scratchBudget, f.index.config.Analyzer, f.index.config.Fields)
-	require.NoError(f.t, err)
-	defer words.Close()
 	changes := make([]change, len(records))
 	for id, record := range records {
 		changes[id] = change{id: uint32(id), document: Document{[]byte(record.Title), []byte(record.Text)}}
-		require.NoError(f.t, words.AddDocument(changes[id].document))
 	}
 	require.NoError(f.t, f.applyChanges(changes))
 	f.finishMerges()
-	statistics, _, err := f.index.BuildStatistics(f.table.newSource(), scratchBudget)
-	require.NoError(f.t, err)
-	statistics, err = statistics.ReplaceWords(words.IterateFrequencies())
+	statistics, _, err := f.index.BuildStatistics(f.table.newSource(), memory.NewBudget("scratch", 1<<30), 1<<30)
 	require.NoError(f.t, err)
 	return statistics
 }
 
 func (f *fixture) parseQuery(text string) *expansion.ParsedQuery {
-	parser, err := expansion.NewParser(f.index.config.Analyzer, nil)
-	require.NoError(f.t, err)
-	parsed, err := parser.ParseQuery(text)
+	parsed, err := expansion.NewParser(f.index.config.Analyzer, nil).ParseQuery(text)
 	require.NoError(f.t, err)
 	return parsed
 }

@@ -3,6 +3,7 @@ package textindex
 import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 	"github.com/lagbound/lagbound/internal/index/textindex/termdict"
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
@@ -17,10 +18,11 @@ func (x *Index) EstimateStatisticsBytes() int64 {
 
 // BuildStatistics counts the documents of each term, among the live ones that pass source.Filter. It takes the lock
 // briefly for each segment. If the counters of all terms exceed scratchBudget, it reads the segments several times.
+// Its terms, and the words of an index with word terms, each take up to about maxSetBytes.
 //
 // If isExact, the result depends only on the documents at one moment of the call, and not on the segments that hold
 // them. Otherwise documents were changed or merged meanwhile, and some may be missed or counted twice.
-func (x *Index) BuildStatistics(source rowtable.Source, scratchBudget *memory.Budget,
+func (x *Index) BuildStatistics(source rowtable.Source, scratchBudget *memory.Budget, maxSetBytes int,
 ) (statistics *termstats.Statistics, isExact bool, err error) {
 	defer x.dictionary.SuspendRemovals()()
 	idLimit := x.dictionary.GetIDLimit()
@@ -38,7 +40,7 @@ func (x *Index) BuildStatistics(source rowtable.Source, scratchBudget *memory.Bu
 	}
 	counter := frequencyCounter{index: x, source: source, frequencies: frequencies.Items[:passLength], states: map[uint64]bool{}}
 	for statistics = termstats.GetEmpty(); counter.firstID < max(1, idLimit); counter.firstID += passLength {
-		part, err := counter.buildPart()
+		part, err := counter.buildPart(maxSetBytes)
 		if err == nil && counter.firstID > 0 {
 			part, err = termstats.Merge([]*termstats.Statistics{statistics, part})
 		}
@@ -47,7 +49,11 @@ func (x *Index) BuildStatistics(source rowtable.Source, scratchBudget *memory.Bu
 		}
 		statistics = part
 	}
-	return statistics, len(counter.states) <= 1 && x.dictionary.GetIDLimit() == idLimit, nil
+	isExact = len(counter.states) <= 1 && x.dictionary.GetIDLimit() == idLimit
+	if x.config.Analyzer.HasWordTerms() {
+		statistics, err = statistics.ResolveWordTerms(x.config.Analyzer)
+	}
+	return statistics, isExact, err
 }
 
 // frequencyCounter counts the documents of the terms whose IDs are from firstID on.
@@ -65,7 +71,7 @@ type frequencyCounter struct {
 }
 
 // buildPart returns the statistics of one pass. Only the first has a document count, so that the parts add up.
-func (c *frequencyCounter) buildPart() (*termstats.Statistics, error) {
+func (c *frequencyCounter) buildPart(maxSetBytes int) (*termstats.Statistics, error) {
 	clear(c.frequencies)
 	documentCount := 0
 	runShared := func(read func() error) error { return c.source.RunSlice(func() { _ = read() }) }
@@ -78,12 +84,22 @@ func (c *frequencyCounter) buildPart() (*termstats.Statistics, error) {
 	if err != nil {
 		return nil, err
 	}
-	return termstats.Build(documentCount, func(yield func([]byte, int) bool) {
-		c.index.dictionary.VisitTerms("", func(term termdict.Term) bool {
+	var wordTerms termstats.Frequencies
+	if c.index.config.Analyzer.HasWordTerms() {
+		wordTerms = c.iterateFrequencies(analyzer.WordMarker)
+	}
+	return termstats.BuildWithin(maxSetBytes, documentCount, c.iterateFrequencies(""), wordTerms)
+}
+
+// iterateFrequencies yields the word terms if prefix is analyzer.WordMarker, and all other terms if it is empty.
+func (c *frequencyCounter) iterateFrequencies(prefix string) termstats.Frequencies {
+	return func(yield func([]byte, int) bool) {
+		c.index.dictionary.VisitTerms(prefix, func(term termdict.Term) bool {
 			frequency := c.findFrequency(term.ID)
-			return frequency == nil || *frequency == 0 || yield(term.Text, int(*frequency))
+			isSkipped := frequency == nil || *frequency == 0 || prefix == "" && analyzer.IsWordTerm(term.Text)
+			return isSkipped || yield(term.Text, int(*frequency))
 		})
-	}, nil)
+	}
 }
 
 func (c *frequencyCounter) selectDocuments(current *segment) {

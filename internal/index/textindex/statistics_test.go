@@ -32,7 +32,7 @@ func TestStatisticsDoNotDependOnTheirPassesOrOnADivisionOfTheRows(t *testing.T) 
 	buildStatistics := func(scratchBytes int64, isExcluded func(row uint32) bool) *termstats.Statistics {
 		source := f.table.newSource()
 		source.Filter = filterFunc(func(rows []uint32) []uint32 { return slices.DeleteFunc(rows, isExcluded) })
-		statistics, isExact, err := f.index.BuildStatistics(source, memory.NewBudget("scratch", scratchBytes))
+		statistics, isExact, err := f.index.BuildStatistics(source, memory.NewBudget("scratch", scratchBytes), 1<<30)
 		require.NoError(t, err)
 		require.True(t, isExact)
 		return statistics

@@ -1,7 +1,9 @@
 package dataservice
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
@@ -54,10 +56,8 @@ func (s *Service) GetTermStatistics(
 			if !scope.IsLong {
 				return index.ErrRepeatAsLong
 			}
-			statistics, isExact, err := text.BuildStatistics(ctx, scope, storedTexts{s.config.Store})
-			if maxBytes := int(request.GetMaxBytes()); err == nil && maxBytes > 0 {
-				statistics, err = statistics.Truncate(maxBytes)
-			}
+			maxBytes := cmp.Or(int(request.GetMaxBytes()), math.MaxInt)
+			statistics, isExact, err := text.BuildStatistics(ctx, scope, storedTexts{s.config.Store}, maxBytes)
 			if err == nil {
 				response.Statistics, response.IsExact = statistics.GetEncoding(), isExact
 			}

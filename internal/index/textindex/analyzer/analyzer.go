@@ -6,6 +6,7 @@
 package analyzer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,20 +16,28 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-const (
-	// MaxTermBytes bounds a word and its term. A longer one is truncated at a character boundary.
-	MaxTermBytes = 64
+// MaxTermBytes bounds a word and its term. A longer one is truncated at a character boundary.
+const MaxTermBytes = 64
 
-	versionSuffix = "@1"
-	// noLanguage names the analyzer that does not stem.
-	noLanguage = "none"
-	// NameWithoutLanguage is the name of that analyzer.
-	NameWithoutLanguage = noLanguage + versionSuffix
+// Version is the number in an analyzer's name.
+type Version int
+
+const (
+	// Version1 is that of release 0.6.0.
+	Version1 Version = 1
+	// Version2 splits lists of numbers, spells out symbols such as "㎝", removes Arabic and Hebrew vowel marks, restores
+	// accents for the stemmer, and has word terms.
+	Version2 Version = 2
 )
+
+// noLanguage names the analyzer that does not stem.
+const noLanguage = "none"
 
 // Analyzer is an immutable set of rules. It is safe for concurrent use, and its tokenizers share one stem cache.
 type Analyzer struct {
-	name string
+	// language is empty without stemming.
+	language string
+	version  Version
 	// stemmer is nil without a language.
 	stemmer *stemmer
 }
@@ -36,42 +45,51 @@ type Analyzer struct {
 // ListLanguages returns the ISO 639-1 codes of the languages that have a stemmer, in ascending order.
 func ListLanguages() []string { return slices.Sorted(maps.Keys(stemFunctions)) }
 
-// GetLatestName returns the name of the newest analyzer for language, such as "en@1". An empty language selects no
-// stemming. The schema stores this name.
-func GetLatestName(language string) (string, error) {
-	if language == "" {
-		return NameWithoutLanguage, nil
-	}
-	if stemFunctions[language] == nil {
-		return "", fmt.Errorf("language %q is not supported: use one of %s, or omit it for no stemming",
+// CheckLanguage accepts an element of ListLanguages, and an empty language, which selects no stemming.
+func CheckLanguage(language string) error {
+	if language != "" && stemFunctions[language] == nil {
+		return fmt.Errorf("language %q is not supported: use one of %s, or omit it for no stemming",
 			language, strings.Join(ListLanguages(), ", "))
 	}
-	return language + versionSuffix, nil
+	return nil
 }
 
-// New returns the analyzer for a name from GetLatestName.
+// FormatName returns the name of an analyzer, such as "en@2", for a language that CheckLanguage accepts.
+func FormatName(language string, version Version) string {
+	return fmt.Sprintf("%s@%d", cmp.Or(language, noLanguage), version)
+}
+
+// New returns the analyzer for a name from FormatName.
 func New(name string) (*Analyzer, error) {
-	language, hasVersion := strings.CutSuffix(name, versionSuffix)
-	switch {
-	case hasVersion && language == noLanguage:
-		return &Analyzer{name: name}, nil
-	case hasVersion && stemFunctions[language] != nil:
-		return &Analyzer{name: name, stemmer: newStemmer(stemFunctions[language])}, nil
+	language, _, _ := strings.Cut(name, "@")
+	for _, version := range []Version{Version1, Version2} {
+		switch {
+		case name == FormatName("", version):
+			return &Analyzer{version: version}, nil
+		case name == FormatName(language, version) && stemFunctions[language] != nil:
+			return &Analyzer{language: language, version: version, stemmer: newStemmer(language, version)}, nil
+		}
 	}
 	return nil, fmt.Errorf("analyzer %q is unknown to this release", name)
 }
 
 // GetName returns the name that was passed to New.
-func (a *Analyzer) GetName() string { return a.name }
+func (a *Analyzer) GetName() string { return FormatName(a.language, a.version) }
+
+// GetLanguage returns the language of the name.
+func (a *Analyzer) GetLanguage() string { return a.language }
 
 // String adds the versions of the Unicode tables to the name. A checkpoint stores it, so that a binary whose toolchain
 // has other tables rebuilds the index.
 func (a *Analyzer) String() string {
-	return fmt.Sprintf("%s (Unicode %s, normalization %s)", a.name, unicode.Version, norm.Version)
+	return fmt.Sprintf("%s (Unicode %s, normalization %s)", a.GetName(), unicode.Version, norm.Version)
 }
 
 // HasStemmer reports whether a term may differ from its word.
 func (a *Analyzer) HasStemmer() bool { return a.stemmer != nil }
+
+// HasWordTerms reports whether an index has the terms of AppendWordTerm.
+func (a *Analyzer) HasWordTerms() bool { return a.stemmer != nil && a.version >= Version2 }
 
 // StemWord returns the term of a Token.Word. The result may alias word.
 func (a *Analyzer) StemWord(word []byte) []byte { return a.StemWordInto(word, nil) }
@@ -88,4 +106,4 @@ func (a *Analyzer) StemWordInto(word, buffer []byte) []byte {
 }
 
 // RemoveStemming returns the analyzer whose terms are the words of a.
-func (a *Analyzer) RemoveStemming() *Analyzer { return &Analyzer{name: NameWithoutLanguage} }
+func (a *Analyzer) RemoveStemming() *Analyzer { return &Analyzer{version: a.version} }

@@ -12,9 +12,7 @@ import (
 )
 
 func newTestAnalyzer(t testing.TB, language string) *Analyzer {
-	name, err := GetLatestName(language)
-	require.NoError(t, err)
-	analyzer, err := New(name)
+	analyzer, err := New(FormatName(language, Version2))
 	require.NoError(t, err)
 	return analyzer
 }
@@ -48,6 +46,10 @@ func TestTermsWithoutALanguage(t *testing.T) {
 		{"RTX-4090 10-5 a-b-c", "rtx 4090 +rtx4090 10 5 a b +ab c +bc"},
 		{"size:m nike.air a_b red,blue W32/L34", "size m nike air a b red blue w32 l34"},
 		{"10.5 10,5 10. .5 5'10 1;2 10½", "10.5 10.5 10 5 5 10 1 2 10 1 2"},
+		{"38,39,40 9.5,10,10.5 38.39.40 98,104,110cm 38，39", "38 39 40 9.5 10 10.5 38 39 40 98 104 110cm 38 39"},
+		{"1,299.99 1.299,99 2,499,999 12.500.000 1,5x2,5", "1.299.99 1.299.99 2.499.999 12.500.000 1.5x2.5"},
+		{"25㎝ 80㎡ 5㎏ 30℃ 30°C №5 ⓝⓘⓚⓔ NikeⓇAir ㍉", "25cm 80m2 5kg 30 c 30 c no5 nike nike r air ミリ"},
+		{"كِتَاب كتـــاب أحمد שָׁלוֹם ג׳ינס за\u0301мок", "كتاب كتاب احمد שלום גינס замок"},
 		{"Hermès Herme\u0300s Søstrene Łódź Œuvre", "hermes hermes sostrene lodz oeuvre"},
 		{"weiß GRÖẞE KIRMIZI kırmızı İPEK", "weiss grosse kirmizi kirmizi ipek"},
 		{"ΟΔΌΣ οδός Ёлка чай", "οδοσ οδοσ елка чай"},
@@ -77,9 +79,8 @@ func TestLanguageAddsStemming(t *testing.T) {
 }
 
 func TestUnknownNamesAreRefused(t *testing.T) {
-	_, err := GetLatestName("english")
-	assert.ErrorContains(t, err, `language "english" is not supported: use one of de, en,`)
-	for _, name := range []string{"", "en", "none", "en@2", "xx@1"} {
+	assert.ErrorContains(t, CheckLanguage("english"), `language "english" is not supported: use one of de, en,`)
+	for _, name := range []string{"", "en", "none", "en@3", "en@02", "@2", "xx@1"} {
 		_, err := New(name)
 		assert.ErrorContains(t, err, "unknown to this release", name)
 	}

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // frozenDigests must never be edited. If an upgrade of Go or of a library changes one, the analyzer of that name has
@@ -28,6 +29,18 @@ var frozenDigests = map[string]string{
 	"ru@1":   "482c4a6e8a9dd5e247bcfcbe",
 	"sv@1":   "73f2fee1a6689b61e22cde2a",
 	"tr@1":   "b052ce6a49a651b4d54f8579",
+	"de@2":   "577d38f7be1c272cc193041f",
+	"en@2":   "40866e4c99aed93e5cf4fbd1",
+	"es@2":   "e134d0cc9bf62a2ec709b310",
+	"fi@2":   "40d5aad8bb258b6a88abdb93",
+	"fr@2":   "aaa871e1028348026c43b9e4",
+	"it@2":   "7f50af8e1baee47d023ba324",
+	"nl@2":   "fe26f394e52bf1f0e523c159",
+	"none@2": "31ba314ea4a8a22fde5d812b",
+	"pt@2":   "13905a9f85841e7c0ba9f145",
+	"ru@2":   "95ae51cbbfd0e42bcd60c96e",
+	"sv@2":   "4f9fea03e68a015b3109eb24",
+	"tr@2":   "5a3537cdc11efbef7a1ec102",
 }
 
 func computeDigest(analyzer *Analyzer, texts iter.Seq[[]byte]) string {
@@ -73,12 +86,37 @@ func generateInflectedWords(yield func([]byte) bool) {
 	}
 }
 
+// generateFoldedEndings has what the rules of Version2 for accents and numbers look at.
+func generateFoldedEndings(yield func([]byte) bool) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for _, parts := range []string{
+		"a e i o u b g m n r s t cion ogia ian anes eses frances ee ere erent ite ifie ivita ao coes encia avel uido los " +
+			"lar ler mis tik",
+		"0 1 25 300 000 . , x",
+	} {
+		for range 4000 {
+			if !yield([]byte(generateText(random, strings.Fields(parts), 7))) {
+				return
+			}
+		}
+	}
+}
+
 func TestDigestsAreFrozen(t *testing.T) {
-	plain := newTestAnalyzer(t, "")
-	digests := map[string]string{plain.GetName(): computeDigest(plain, generateCodePointTexts)}
-	for _, language := range ListLanguages() {
-		analyzer := newTestAnalyzer(t, language)
-		digests[analyzer.GetName()] = computeDigest(analyzer, generateInflectedWords)
+	digests := map[string]string{}
+	for _, language := range append(ListLanguages(), "") {
+		texts := generateInflectedWords
+		if language == "" {
+			texts = generateCodePointTexts
+		}
+		first, err := New(FormatName(language, Version1))
+		require.NoError(t, err)
+		digests[first.GetName()] = computeDigest(first, texts)
+		second := newTestAnalyzer(t, language)
+		digests[second.GetName()] = computeDigest(second, func(yield func([]byte) bool) {
+			texts(yield)
+			generateFoldedEndings(yield)
+		})
 	}
 	assert.Equal(t, frozenDigests, digests)
 }

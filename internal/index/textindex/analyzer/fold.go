@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -16,6 +17,9 @@ const (
 	zeroWidthSpace     = '\u200b'
 	combiningDiaeresis = '\u0308'
 	cyrillicSmallIe    = '\u0435'
+	arabicAlef         = '\u0627'
+	arabicTatweel      = '\u0640'
+	arabicAlefWasla    = '\u0671'
 )
 
 // SpareBytes is the capacity that most words of a Token have beyond their length, so that a reader can load whole
@@ -37,6 +41,7 @@ var foldedASCII = func() (table [256]byte) {
 
 // normalizer folds case, accents and width. It reuses its buffers.
 type normalizer struct {
+	version               Version
 	caser                 cases.Caser
 	output, first, second []byte
 }
@@ -91,12 +96,56 @@ func appendFoldedASCII(output, text []byte) []byte {
 
 // foldUnicode ignores the errors of its transformers. They fail only for a short buffer, which Append handles.
 func (n *normalizer) foldUnicode(text []byte) []byte {
+	if n.version >= Version2 {
+		n.second = appendWithSpelledSymbols(n.second[:0], text)
+		text = n.second
+	}
 	n.first = appendWithPlainPunctuation(n.first[:0], text)
 	n.second, _, _ = transform.Append(norm.NFKD, n.second[:0], n.first)
 	n.first, _, _ = transform.Append(&n.caser, n.first[:0], n.second)
-	n.second = appendWithoutAccents(n.second[:0], n.first)
+	n.second = n.appendWithoutAccents(n.second[:0], n.first)
 	n.first, _, _ = transform.Append(norm.NFC, n.first[:0], n.second)
 	return n.first
+}
+
+// replacements has the characters that Version2 does not treat as their decomposition or their category suggests.
+var replacements = map[rune]string{
+	// Trademark signs, the two ligatures of whole Arabic phrases, and a comma that is never a decimal separator.
+	'™': " ", '℠': " ", '\ufdfa': " ", '\ufdfb': " ", '，': " ",
+	// The Hebrew geresh and maqaf, and a letter that includes an apostrophe.
+	'ŉ': "'n", '\u05f3': "'", '\u05be': "-",
+}
+
+// appendWithSpelledSymbols decomposes the symbols that stand for letters, such as "㎝" and "℃". A run of enclosed letters
+// is a word of its own, because "Ⓡ" also serves as a trademark sign.
+func appendWithSpelledSymbols(output, text []byte) []byte {
+	wasEnclosed := false
+	for offset, character := range string(text) {
+		var spelling []byte
+		if character >= '℀' && unicode.Is(unicode.So, character) {
+			spelling = norm.NFKD.Properties(text[offset:]).Decomposition()
+		}
+		isEnclosed := spelling != nil && (character >= '⒜' && character <= 'ⓩ' || character >= '🄐' && character <= '🆐')
+		if isEnclosed != wasEnclosed {
+			output, wasEnclosed = append(output, ' '), isEnclosed
+		}
+		if character < utf8.RuneSelf {
+			output = append(output, byte(character))
+			continue
+		}
+		switch replacement, isReplaced := replacements[character]; {
+		case isReplaced:
+			output = append(output, replacement...)
+		case spelling != nil:
+			output = append(output, spelling...)
+		case unicode.Is(unicode.Cherokee, character):
+			// cases.Fold exchanges the cases of this script.
+			output = utf8.AppendRune(output, unicode.ToLower(character))
+		default:
+			output = utf8.AppendRune(output, character)
+		}
+	}
+	return output
 }
 
 // appendWithPlainPunctuation unifies apostrophes and removes invisible characters. It also separates the characters
@@ -132,16 +181,20 @@ func isFraction(character rune) bool {
 }
 
 // appendWithoutAccents takes decomposed, lower-case text.
-func appendWithoutAccents(output, text []byte) []byte {
+func (n *normalizer) appendWithoutAccents(output, text []byte) []byte {
 	base := ' '
 	for _, character := range string(text) {
 		switch {
 		case character < utf8.RuneSelf:
 			base, output = character, append(output, byte(character))
 		case unicode.IsMark(character):
-			if !isAccent(base, character) {
+			if !isAccent(base, character) && (n.version == Version1 || !isReadingAid(base, character)) {
 				output = utf8.AppendRune(output, character)
 			}
+		case character == arabicTatweel && n.version >= Version2:
+			// It only stretches a word.
+		case character == arabicAlefWasla && n.version >= Version2:
+			base, output = arabicAlef, utf8.AppendRune(output, arabicAlef)
 		case baseLetters[character] != "":
 			base, output = character, append(output, baseLetters[character]...)
 		default:
@@ -155,4 +208,11 @@ func appendWithoutAccents(output, text []byte) []byte {
 func isAccent(base, mark rune) bool {
 	return !unicode.IsLetter(base) || unicode.In(base, unicode.Latin, unicode.Greek) ||
 		base == cyrillicSmallIe && mark == combiningDiaeresis
+}
+
+// isReadingAid reports whether mark is an Arabic or Hebrew vowel mark, or a Cyrillic stress mark. Most texts omit those.
+func isReadingAid(base, mark rune) bool {
+	const combiningGrave, combiningAcute = '\u0300', '\u0301'
+	return unicode.In(base, unicode.Arabic, unicode.Hebrew) ||
+		(mark == combiningGrave || mark == combiningAcute) && strings.ContainsRune("аеиоуыэюяіє", base)
 }

@@ -30,9 +30,17 @@ var stemFunctions = map[string]stemFunction{
 type stemmer struct {
 	cache *stemCache
 	stem  stemFunction
+	// restoreAccents may be nil.
+	restoreAccents func(word string) string
+	maxWordBytes   int
 }
 
-func newStemmer(stem stemFunction) *stemmer { return &stemmer{new(stemCache), stem} }
+func newStemmer(language string, version Version) *stemmer {
+	if version == Version1 {
+		return &stemmer{new(stemCache), stemFunctions[language], nil, MaxTermBytes}
+	}
+	return &stemmer{new(stemCache), stemFunctions[language], accentRestorers[language], maxStemmedWordBytes}
+}
 
 // stemWord returns a prefix of word, or overwrites buffer.
 func (s *stemmer) stemWord(word, buffer []byte) []byte {
@@ -41,7 +49,7 @@ func (s *stemmer) stemWord(word, buffer []byte) []byte {
 	if edit, isFound := set.findEdit(&key); isFound && isCacheable {
 		return edit.applyTo(word, buffer)
 	}
-	if bytes.ContainsFunc(word, preventsStemming) {
+	if len(word) > s.maxWordBytes || bytes.ContainsFunc(word, preventsStemming) {
 		return word
 	}
 	stem := s.computeStem(string(word))
@@ -56,10 +64,20 @@ func preventsStemming(character rune) bool {
 }
 
 func (s *stemmer) computeStem(word string) string {
-	environment := snowballstem.NewEnv(word)
-	s.stem(environment)
-	if stem := environment.Current(); stem != "" && len(stem) <= MaxTermBytes && stem[0] == word[0] {
+	var stem string
+	if s.restoreAccents == nil {
+		stem = s.stem.computeRawStem(word)
+	} else {
+		stem = foldStem(s.stem.computeRawStem(s.restoreAccents(word)))
+	}
+	if stem != "" && len(stem) <= MaxTermBytes && stem[0] == word[0] {
 		return stem
 	}
 	return word
+}
+
+func (f stemFunction) computeRawStem(word string) string {
+	environment := snowballstem.NewEnv(word)
+	f(environment)
+	return environment.Current()
 }

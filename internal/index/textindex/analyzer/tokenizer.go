@@ -45,7 +45,7 @@ type Tokenizer struct {
 
 // NewTokenizer returns a tokenizer with the analyzer's rules.
 func (a *Analyzer) NewTokenizer() *Tokenizer {
-	return &Tokenizer{analyzer: a, normalizer: normalizer{caser: cases.Fold()}}
+	return &Tokenizer{analyzer: a, normalizer: normalizer{version: a.version, caser: cases.Fold()}}
 }
 
 // FoldText returns text with its case, accents and width folded.
@@ -154,13 +154,14 @@ func (t *Tokenizer) splitPart(part []byte) {
 
 // splitSegment handles the punctuation that UAX #29 leaves inside a word: "size:m", "levi's" and "10,5".
 func (t *Tokenizer) splitSegment(segment []byte) {
-	word := t.word[:0]
+	word, numbers := t.word[:0], numberScanner{}
 	for start, character := range string(segment) {
 		rest := segment[start+utf8.RuneLen(character):]
 		switch {
 		case IsWordCharacter(character):
 			word = utf8.AppendRune(word, character)
-		case (character == '.' || character == ',') && isBetweenDigits(word, rest):
+		case (character == '.' || character == ',') && isBetweenDigits(word, rest) &&
+			(t.analyzer.version == Version1 || !numbers.separatesTerms(segment, start)):
 			word = append(word, '.')
 		case character == '\'' && len(word) > 0 && !isBetweenDigits(word, rest) && !isElision(word, rest):
 			// The word continues without its apostrophe.

@@ -33,6 +33,8 @@ type Batch struct {
 	// tokenizer does not stem.
 	tokenizer *analyzer.Tokenizer
 	fields    []Field
+	// hasWordTerms adds postings for the terms of analyzer.AppendWordTerm.
+	hasWordTerms bool
 	// visitToken is addToken, bound once to avoid an allocation per text.
 	visitToken func(analyzer.Token)
 
@@ -52,13 +54,17 @@ type Batch struct {
 	// occurrences has an index of frequencies for each token of the current field.
 	occurrences []uint32
 	fieldLength int
+	// inflections has the tokens that differ from their terms, if hasWordTerms. stemStates is indexed like frequencies.
+	inflections    []inflection
+	inflectedBytes []byte
+	stemStates     []stemState
 }
 
 // NewBatch returns an empty batch for documents that have the given fields.
 func NewBatch(textAnalyzer *analyzer.Analyzer, fields []Field) *Batch {
 	batch := &Batch{
 		analyzer: textAnalyzer, tokenizer: textAnalyzer.RemoveStemming().NewTokenizer(), fields: fields,
-		seed: maphash.MakeSeed(), slots: make([]uint32, minTableSlots),
+		seed: maphash.MakeSeed(), slots: make([]uint32, minTableSlots), hasWordTerms: textAnalyzer.HasWordTerms(),
 	}
 	batch.visitToken = batch.addToken
 	return batch
@@ -76,9 +82,12 @@ func (b *Batch) Reset() {
 	b.terms, b.termBytes, b.postings, b.documentStart = b.terms[:0], b.termBytes[:0], b.postings[:0], 0
 }
 
-// SelectInitials makes AddDocument skip the terms with other first bytes, and leaves the impacts of the rest as they
-// are. A nil initials selects all terms.
-func (b *Batch) SelectInitials(initials *analyzer.Initials) { b.tokenizer.SelectInitials(initials) }
+// SelectInitials makes AddDocument skip the word terms and the terms with other first bytes, and leaves the impacts of
+// the rest as they are. A nil initials selects all terms.
+func (b *Batch) SelectInitials(initials *analyzer.Initials) {
+	b.tokenizer.SelectInitials(initials)
+	b.hasWordTerms = initials == nil && b.analyzer.HasWordTerms()
+}
 
 // AddDocument analyzes one text per field, and returns the number of postings that it appended.
 func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
@@ -97,7 +106,8 @@ func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 	for i, frequency := range b.frequencies {
 		b.postings[b.documentStart+i].Impact = computeImpact(frequency)
 	}
-	return len(b.frequencies)
+	b.addWordTerms()
+	return len(b.postings) - b.documentStart
 }
 
 // GetPostings returns the postings of all documents, in the order of the documents.
@@ -136,7 +146,10 @@ func (b *Batch) addToken(token analyzer.Token) {
 		b.postings, b.frequencies = append(b.postings, Posting{TermIndex: termIndex}), append(b.frequencies, 0)
 		term.postingEnd = uint32(len(b.postings))
 	}
-	b.occurrences = append(b.occurrences, term.postingEnd-1-uint32(b.documentStart))
+	stemIndex := term.postingEnd - 1 - uint32(b.documentStart)
+	if b.occurrences = append(b.occurrences, stemIndex); b.hasWordTerms {
+		b.recordWord(token.Word, b.termBytes[term.start:term.end], stemIndex)
+	}
 }
 
 // internWord stems a word and looks up its term only once for most batches.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -31,9 +32,11 @@ const (
 type Options struct {
 	Match                        Match
 	CorrectsTypos, MatchesPrefix bool
-	// IndexedCompletions has the terms of the nodes' indexes that begin with ParsedQuery.GetPrefix, in any order, up
-	// to MaxCompletions+1 from each node. MatchesPrefix requires them, and so never waits for the statistics.
+	// IndexedCompletions has the terms and word terms of the nodes' indexes that complete ParsedQuery.GetPrefix, in any
+	// order, up to MaxCompletions+1 from each node. MatchesPrefix requires them, and so never waits for the statistics.
 	IndexedCompletions []string
+	// Previous, if not nil, is the attempt of an earlier page in a text index that has been replaced since.
+	Previous *Attempt
 }
 
 // Attempt is one interpretation of a query.
@@ -54,6 +57,10 @@ func (q *ParsedQuery) IterateAttempts(statistics *termstats.Statistics, options 
 			builder.addCompletions(options.IndexedCompletions)
 		}
 		builder.addEquivalents()
+		if options.Previous != nil {
+			yield(builder.repeatAttempt(options.Previous))
+			return
+		}
 		if options.CorrectsTypos {
 			builder.addLikelyCorrections()
 		}
@@ -75,9 +82,45 @@ func (q *ParsedQuery) IterateAttempts(statistics *termstats.Statistics, options 
 	}
 }
 
+// repeatAttempt takes the corrections and the kind of match from previous, and the weights of the terms that both have.
+func (b *attemptBuilder) repeatAttempt(previous *Attempt) Attempt {
+	for i, word := range b.parsed.words {
+		for _, correction := range previous.Corrections[word.word] {
+			if isTerm := correction != "" && len(correction) <= analyzer.MaxTermBytes; isTerm {
+				b.addCorrections(i, []termstats.Word{{Text: correction}})
+			}
+		}
+	}
+	hasSameText := func(a, b textquery.Term) bool { return a.Text == b.Text }
+	clauses := b.attempt.Query.Clauses
+	for i := range min(len(clauses), len(previous.Query.Clauses)) {
+		for _, earlier := range previous.Query.Clauses[i] {
+			for j, alternative := range clauses[i] {
+				if slices.EqualFunc(alternative, earlier, hasSameText) {
+					clauses[i][j] = earlier
+				}
+			}
+		}
+	}
+	b.attempt.Query.RequiresAll = previous.Query.RequiresAll
+	b.attempt.IsIncomplete = b.attempt.IsIncomplete || previous.IsIncomplete
+	return b.attempt
+}
+
 // addCompletions gives all completions the weight of the most frequent one, so that rare words do not come first.
 func (b *attemptBuilder) addCompletions(indexedCompletions []string) {
-	terms, isIncomplete := b.listCompletions(slices.Compact(slices.Sorted(slices.Values(indexedCompletions))))
+	stems := slices.Clone(indexedCompletions)
+	for i, term := range stems {
+		// Both word terms of a word count as one completion.
+		stems[i] = strings.TrimSuffix(term, analyzer.WordMarker)
+	}
+	stems = slices.Compact(slices.Sorted(slices.Values(stems)))
+	for i, term := range stems {
+		if word, isWordTerm := strings.CutPrefix(term, analyzer.WordMarker); isWordTerm {
+			stems[i] = b.stemWord(word)
+		}
+	}
+	terms, isIncomplete := b.listCompletions(stems)
 	last := len(b.parsed.words) - 1
 	weight := b.weights[last]
 	for _, term := range terms {
@@ -89,11 +132,15 @@ func (b *attemptBuilder) addCompletions(indexedCompletions []string) {
 	b.hasCompletions, b.attempt.IsIncomplete = len(terms) > 0, isIncomplete
 }
 
-// listCompletions returns up to MaxCompletions distinct terms. The statistics supply the stems that lack a part of the
-// prefix, as "run" does for "runni", and the most frequent terms if indexedTerms are too many.
+// listCompletions returns up to MaxCompletions distinct terms. The statistics supply the most frequent ones if
+// indexedTerms are too many. For an index without word terms, they also supply the stems that lack a part of the prefix,
+// as "run" does for "runni".
 func (b *attemptBuilder) listCompletions(indexedTerms []string) (terms []string, isIncomplete bool) {
 	prefix, hasAllIndexedTerms := b.parsed.GetPrefix(), len(indexedTerms) <= MaxCompletions
-	words := b.statistics.FindCompletions(prefix, MaxCompletions+1)
+	var words []termstats.Word
+	if !hasAllIndexedTerms || !b.parsed.analyzer.HasWordTerms() {
+		words = b.statistics.FindCompletions(prefix, MaxCompletions+1)
+	}
 	var stems []string
 	for _, word := range words {
 		stem := b.stemWord(word.Text)
@@ -112,7 +159,7 @@ func (b *attemptBuilder) listCompletions(indexedTerms []string) (terms []string,
 			terms, isListed[term] = append(terms, term), true
 		}
 	}
-	return terms[:min(len(terms), MaxCompletions)], isIncomplete || len(terms) > MaxCompletions
+	return terms[:min(len(terms), MaxCompletions)], isIncomplete || !hasAllIndexedTerms || len(terms) > MaxCompletions
 }
 
 func (b *attemptBuilder) addLikelyCorrections() {

@@ -94,8 +94,7 @@ func TestInvalidSynonymsAreRefused(t *testing.T) {
 		`"w0" has more than 32 synonyms`:                {generateWords("w%d", MaxEquivalents+2)},
 		"more than 20000 phrases":                       {generateWords("w%d", MaxSynonymPhrases+1)},
 	} {
-		_, err := NewParser(textAnalyzer, groups)
-		assert.ErrorContains(t, err, expectedMessage)
+		assert.ErrorContains(t, ValidateSynonyms(textAnalyzer, groups), expectedMessage)
 	}
 }
 
@@ -117,4 +116,32 @@ func TestSuggestionsAreFoldedUnstemmedAndFrequentFirst(t *testing.T) {
 	}
 	_, err := c.parser.IterateSuggestions(c.statistics, strings.Repeat("x", 2000), 2)
 	assert.ErrorContains(t, err, "prefix has 2000 bytes")
+}
+
+func TestSuggestionHasTheWordsOfItsText(t *testing.T) {
+	checkEachAnalyzer(t, []string{"lampe", "l'argent"}, func(c *catalog) {
+		suggestions, err := c.parser.IterateSuggestions(c.statistics, "l'a", 10)
+		require.NoError(t, err)
+		wordsByText := map[string][]string{}
+		for suggestion := range suggestions {
+			wordsByText[suggestion.Text] = suggestion.Words
+		}
+		assert.Equal(t, map[string][]string{"l'ampe": {"l", "ampe", "lampe"}, "l'argent": {"l", "argent", "largent"}}, wordsByText)
+	})
+}
+
+func TestRepeatedAttemptKeepsTheChoicesAndWeightsOfThePrevious(t *testing.T) {
+	titles := []string{"red chairs", "red coat", "gold chain"}
+	before, after := newCatalog(t, "none@2", titles...), newCatalog(t, "en@2", append(titles, "red hat", "red chairz")...)
+	before.options.Match, after.options.Match = MatchAuto, MatchAuto
+	first := before.searchText("red chiars")
+	require.Equal(t, "a", string(first.names))
+	after.options.Previous = &first.Attempt
+	repeated := after.searchText("red chiars")
+	assert.Equal(t, "a", string(repeated.names))
+	assert.Equal(t, first.Corrections, repeated.Corrections)
+	assert.Equal(t, first.Query.Clauses[0], repeated.Query.Clauses[0])
+
+	after.titles = titles[1:]
+	assert.Empty(t, after.searchText("red chiars").names, "the query was widened")
 }

@@ -54,9 +54,8 @@ func (c *catalog) countTerms(textAnalyzer *analyzer.Analyzer) termstats.Frequenc
 }
 
 func (c *catalog) setSynonyms(groups ...[]string) {
-	var err error
-	c.parser, err = NewParser(c.parser.analyzer, groups)
-	require.NoError(c.t, err)
+	require.NoError(c.t, ValidateSynonyms(c.parser.analyzer, groups))
+	c.parser = NewParser(c.parser.analyzer, groups)
 }
 
 type result struct {
@@ -71,7 +70,9 @@ func (c *catalog) searchText(text string) (found result) {
 	require.NoError(c.t, err)
 	options, batch := c.options, bm25.NewBatch(c.parser.analyzer, c.fields)
 	for term := range c.countTerms(c.parser.analyzer) {
-		if strings.HasPrefix(string(term), parsed.GetPrefix()) && len(options.IndexedCompletions) <= MaxCompletions {
+		word := strings.Trim(string(term), analyzer.WordMarker)
+		isStemListed := word != string(term) && strings.HasPrefix(c.parser.analyzer.StemString(word), parsed.GetPrefix())
+		if strings.HasPrefix(word, parsed.GetPrefix()) && !isStemListed && len(options.IndexedCompletions) <= MaxCompletions {
 			options.IndexedCompletions = append(options.IndexedCompletions, string(term))
 		}
 	}
@@ -99,10 +100,11 @@ func (c *catalog) assertMatches(expectedNames string, texts ...string) {
 	}
 }
 
-// checkEachAnalyzer runs check without a language and with English.
+// checkEachAnalyzer runs check without a language and with English, in each version.
 func checkEachAnalyzer(t *testing.T, titles []string, check func(*catalog)) {
-	check(newCatalog(t, "none@1", titles...))
-	check(newCatalog(t, "en@1", titles...))
+	for _, name := range []string{"none@1", "en@1", "none@2", "en@2"} {
+		check(newCatalog(t, name, titles...))
+	}
 }
 
 // checkTokenization also runs check without corrections, because they can hide a bug of the tokenizer.

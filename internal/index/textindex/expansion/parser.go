@@ -4,7 +4,6 @@ package expansion
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
@@ -20,13 +19,10 @@ type Parser struct {
 	synonyms synonymTable
 }
 
-// NewParser validates synonymGroups, each of which lists phrases that stand for each other.
-func NewParser(textAnalyzer *analyzer.Analyzer, synonymGroups [][]string) (*Parser, error) {
-	synonyms, err := newSynonymTable(textAnalyzer.NewTokenizer(), synonymGroups)
-	if err != nil {
-		return nil, err
-	}
-	return &Parser{textAnalyzer, synonyms}, nil
+// NewParser takes synonymGroups that ValidateSynonyms has accepted, under any analyzer.
+func NewParser(textAnalyzer *analyzer.Analyzer, synonymGroups [][]string) *Parser {
+	synonyms, _ := newSynonymTable(textAnalyzer.NewTokenizer(), synonymGroups)
+	return &Parser{textAnalyzer, synonyms}
 }
 
 // phrase is a sequence of terms.
@@ -34,7 +30,8 @@ type phrase []string
 
 // typedWord is a Primary token of the query.
 type typedWord struct {
-	word, term string
+	phraseWord
+	word string
 	// equivalents has the synonyms and compounds that can replace a range of words which includes this one. Each word
 	// of the range lists them, so (louis OR lv) AND (vuitton OR lv) stands for (louis AND vuitton) OR lv.
 	equivalents []phrase
@@ -70,9 +67,11 @@ func splitWords(tokenizer *analyzer.Tokenizer, text string) (words []typedWord) 
 	tokenizer.VisitTokens([]byte(text), func(token analyzer.Token) {
 		switch token.Kind {
 		case analyzer.Primary:
-			words = append(words, typedWord{word: string(token.Word), term: string(token.Term)})
+			words = append(words, typedWord{word: string(token.Word), phraseWord: phraseWord{term: string(token.Term)}})
 		case analyzer.Compound:
-			addEquivalent(words[len(words)-2:], phrase{string(token.Term)})
+			parts := words[len(words)-2:]
+			parts[0].joinedTerm = string(token.Term)
+			addEquivalent(parts, phrase{parts[0].joinedTerm})
 		case analyzer.Unigram:
 			// The bigrams of the run imply it.
 		}
@@ -92,11 +91,6 @@ func (q *ParsedQuery) GetPrefix() string {
 		return ""
 	}
 	return q.words[len(q.words)-1].word
-}
-
-func (p phrase) isPrefixOf(words []typedWord) bool {
-	isTermOf := func(term string, word typedWord) bool { return term == word.term }
-	return slices.EqualFunc(p, words[:min(len(p), len(words))], isTermOf)
 }
 
 // joinTerms returns a map key. No term has a space.

@@ -17,10 +17,11 @@ const minRootBytes = 3
 type Suggestion struct {
 	// Text is the folded prefix, with its last word completed.
 	Text string
-	// Words holds the unstemmed words of Text, as analyzer.Token.Word has them.
+	// Words holds the unstemmed words of Text, as analyzer.Token.Word has them. The last is the completion.
 	Words []string
-	// Query matches every record that has all Words, and those that have other words with the same stems.
-	Query textquery.Query
+	// Query matches every record that has all Words, and some that have other words with the same stems. Excluded
+	// matches only records of the second kind. ExcludeOtherWords extends it.
+	Query, Excluded textquery.Query
 	// typedWord is the last word of the prefix, and lastTerm the stem of its completion.
 	typedWord, lastTerm string
 }
@@ -48,9 +49,14 @@ func (p *Parser) IterateSuggestions(
 			if completion.Text != lastWord && slices.ContainsFunc(words[:len(words)-1], isCompletion) {
 				continue
 			}
-			words[len(words)-1] = typedWord{word: completion.Text, term: p.analyzer.StemString(completion.Text)}
-			isYielded[words[len(words)-1].term] = true
-			if !yield(newSuggestion(folded+completion.Text[len(lastWord):], lastWord, words)) {
+			// A completion may change the words: "l'a" is one, and "l'argent" two and their compound.
+			text, stem := folded+completion.Text[len(lastWord):], p.analyzer.StemString(completion.Text)
+			textWords := splitWords(tokenizer, text)
+			if len(textWords) == 0 || textWords[len(textWords)-1].word != completion.Text {
+				textWords = append(textWords, typedWord{word: completion.Text, phraseWord: phraseWord{term: stem}})
+			}
+			isYielded[stem] = true
+			if len(textWords) <= textquery.MaxClauses && !yield(p.newSuggestion(text, lastWord, textWords)) {
 				return
 			}
 		}
@@ -60,8 +66,8 @@ func (p *Parser) IterateSuggestions(
 				if isYielded[term] || statistics.GetFrequency(term) == 0 {
 					continue
 				}
-				words[len(words)-1], isYielded[term] = typedWord{word: lastWord, term: term}, true
-				if !yield(newSuggestion(folded, lastWord, words)) {
+				words[len(words)-1], isYielded[term] = typedWord{word: lastWord, phraseWord: phraseWord{term: term}}, true
+				if !yield(p.newSuggestion(folded, lastWord, words)) {
 					return
 				}
 			}
@@ -75,19 +81,54 @@ func (p *Parser) FindSubstitute(statistics *termstats.Statistics, s Suggestion, 
 	for word := range recordWords {
 		if strings.HasPrefix(word, s.typedWord) && !statistics.HasWord(word) && p.analyzer.StemString(word) == s.lastTerm {
 			completionBytes := len(s.Words[len(s.Words)-1]) - len(s.typedWord)
-			return s.Text[:len(s.Text)-completionBytes] + word[len(s.typedWord):]
+			text := s.Text[:len(s.Text)-completionBytes] + word[len(s.typedWord):]
+			if words := splitWords(p.analyzer.NewTokenizer(), text); len(words) > 0 && words[len(words)-1].word == word {
+				return text
+			}
 		}
 	}
 	return ""
 }
 
-func newSuggestion(text, typed string, words []typedWord) Suggestion {
+// ExcludeOtherWords takes the words of a match of s that lacks some of s.Words. An index has no word term for a word
+// that equals its stem, so s.Excluded gets the word terms that replace such a word in that record.
+func (p *Parser) ExcludeOtherWords(s *Suggestion, recordWords iter.Seq[string]) (hasAdded bool) {
+	if !p.analyzer.HasWordTerms() {
+		return false
+	}
+	var excluded textquery.Clause
+	if len(s.Excluded.Clauses) > 0 {
+		excluded = s.Excluded.Clauses[0]
+	}
+	for word := range recordWords {
+		stem := p.analyzer.StemString(word)
+		if stem == word || !slices.Contains(s.Words, stem) || p.analyzer.StemString(stem) != stem {
+			continue
+		}
+		alternative := newWordAlternative(word, true)
+		isAlternative := func(other textquery.Alternative) bool { return slices.Equal(other, alternative) }
+		if len(excluded) < textquery.MaxTerms && !slices.ContainsFunc(excluded, isAlternative) {
+			excluded, hasAdded = append(excluded, alternative), true
+			s.Excluded.Clauses = []textquery.Clause{excluded}
+		}
+	}
+	return hasAdded
+}
+
+func newWordAlternative(word string, isReplacing bool) textquery.Alternative {
+	return textquery.Alternative{{Text: string(analyzer.AppendWordTerm(nil, word, isReplacing)), Weight: 1}}
+}
+
+func (p *Parser) newSuggestion(text, typed string, words []typedWord) Suggestion {
 	suggestion := Suggestion{
 		Text: text, Query: textquery.Query{RequiresAll: true}, typedWord: typed, lastTerm: words[len(words)-1].term,
 	}
 	for _, word := range words {
-		suggestion.Words = append(suggestion.Words, word.word)
-		suggestion.Query.Clauses = append(suggestion.Query.Clauses, textquery.Clause{{{Text: word.term, Weight: 1}}})
+		clause := textquery.Clause{{{Text: word.term, Weight: 1}}}
+		if p.analyzer.HasWordTerms() && word.word != word.term {
+			clause = textquery.Clause{newWordAlternative(word.word, true), newWordAlternative(word.word, false)}
+		}
+		suggestion.Words, suggestion.Query.Clauses = append(suggestion.Words, word.word), append(suggestion.Query.Clauses, clause)
 	}
 	return suggestion
 }

@@ -36,7 +36,7 @@ func (s *Statistics) ReplaceWordsBySample(words Frequencies, stemWord StemFuncti
 				return
 			}
 		}
-	}, MaxEntries)
+	}, MaxEntries, s.maxSetBytes)
 }
 
 // HasSampledWords reports whether a document may have a word that the statistics lack, although they have its term.

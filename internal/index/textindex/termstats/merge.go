@@ -1,6 +1,8 @@
 package termstats
 
 import (
+	"math"
+
 	"github.com/blevesearch/vellum"
 )
 
@@ -8,23 +10,23 @@ import (
 // for weights, but it lacks the rare words that a small cluster must still correct and suggest.
 func Merge(parts []*Statistics) (*Statistics, error) {
 	var terms, words, endings []*vellum.FST
-	documentCount, hasWords := 0, false
+	documentCount, hasWords, maxSetBytes := 0, false, math.MaxInt
 	for _, part := range parts {
 		terms, words = append(terms, part.terms), append(words, part.words)
-		documentCount += part.documentCount
+		documentCount, maxSetBytes = documentCount+part.documentCount, min(maxSetBytes, part.maxSetBytes)
 		hasWords = hasWords || part.words != part.terms
 		if part.endings != nil {
 			endings = append(endings, part.endings)
 		}
 	}
 	if !hasWords {
-		return Build(documentCount, sumFrequencies(terms), nil)
+		return BuildWithin(maxSetBytes, documentCount, sumFrequencies(terms), nil)
 	}
 	var sumOfEndings Frequencies
 	if endings != nil {
 		sumOfEndings = sumFrequencies(endings)
 	}
-	return buildWithLimit(documentCount, sumFrequencies(terms), sumFrequencies(words), sumOfEndings, MaxEntries)
+	return buildWithLimit(documentCount, sumFrequencies(terms), sumFrequencies(words), sumOfEndings, MaxEntries, maxSetBytes)
 }
 
 // SumTerms yields the terms of parts, with the sums of their frequencies.

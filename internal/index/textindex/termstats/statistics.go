@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 
 	"github.com/blevesearch/vellum"
@@ -21,7 +22,7 @@ import (
 // MaxEntries is the number of terms, and of words, that statistics keep.
 const MaxEntries = 250_000
 
-// SampledDocumentCount is the size of the sample from which a node counts unstemmed words.
+// SampledDocumentCount is the size of the sample from which a node counts the words of an index without word terms.
 const SampledDocumentCount = 50_000
 
 // MinScratchBytes is the least budget with which a WordCounter is of use.
@@ -40,34 +41,44 @@ type Frequencies = iter.Seq2[[]byte, int]
 type Statistics struct {
 	encoding      []byte
 	documentCount int
-	termBytes     []byte
 	terms, words  *vellum.FST
 	// endings has the end of a word and that of its stem, each from their first difference on. It may be nil.
 	endings     *vellum.FST
 	completions completionCache
+	// maxSetBytes is that of BuildWithin. The statistics that are derived from these inherit it.
+	maxSetBytes int
 }
 
 // Build keeps the MaxEntries most frequent terms and words. words is nil if the analyzer does not stem.
 func Build(documentCount int, terms, words Frequencies) (*Statistics, error) {
-	return buildWithLimit(documentCount, terms, words, nil, MaxEntries)
+	return BuildWithin(math.MaxInt, documentCount, terms, words)
 }
 
-func buildWithLimit(documentCount int, terms, words, endings Frequencies, maxEntries int) (*Statistics, error) {
+// BuildWithin is Build, but keeps fewer terms, or words, if they would take more than about maxSetBytes.
+func BuildWithin(maxSetBytes, documentCount int, terms, words Frequencies) (*Statistics, error) {
+	return buildWithLimit(documentCount, terms, words, nil, MaxEntries, maxSetBytes)
+}
+
+func buildWithLimit(documentCount int, terms, words, endings Frequencies, maxEntries, maxSetBytes int) (*Statistics, error) {
 	encoding := binary.AppendUvarint(nil, uint64(documentCount))
+	var set bytes.Buffer
 	for _, frequencies := range []Frequencies{terms, words, endings} {
-		set, err := buildFST(frequencies, maxEntries)
-		if err != nil {
+		if err := buildFST(&set, frequencies, maxEntries, maxSetBytes); err != nil {
 			return nil, fmt.Errorf("build term statistics: %w", err)
 		}
-		encoding = wire.AppendBytes(encoding, set)
+		encoding = wire.AppendBytes(encoding, set.Bytes())
 	}
 	digest := sha256.Sum256(encoding)
-	return Decode(append(encoding, digest[:]...))
+	statistics, err := Decode(append(encoding, digest[:]...))
+	if err == nil {
+		statistics.maxSetBytes = maxSetBytes
+	}
+	return statistics, err
 }
 
 // ReplaceWords returns statistics with the same terms, and with the given unstemmed words.
 func (s *Statistics) ReplaceWords(words Frequencies) (*Statistics, error) {
-	return Build(s.documentCount, s.IterateTerms(), words)
+	return BuildWithin(s.maxSetBytes, s.documentCount, s.IterateTerms(), words)
 }
 
 // GetEmpty returns the statistics of no documents, under which all terms have the same weight.
@@ -79,29 +90,35 @@ var GetEmpty = sync.OnceValue(func() *Statistics {
 	return statistics
 })
 
-// buildFST keeps the first strings among those that tie at the limit. It returns nothing for nil frequencies.
-func buildFST(frequencies Frequencies, maxEntries int) ([]byte, error) {
-	if frequencies == nil {
-		return nil, nil
+// buildFST replaces the content of output, by nothing for nil frequencies. It keeps the first strings among those that
+// tie at the limit.
+func buildFST(output *bytes.Buffer, frequencies Frequencies, maxEntries, maxBytes int) error {
+	if output.Reset(); frequencies == nil {
+		return nil
 	}
 	minFrequency, tieCount := findCutoff(frequencies, maxEntries)
-	var output bytes.Buffer
-	builder, err := vellum.New(&output, nil)
+	builder, err := vellum.New(output, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	entryCount := 0
 	for text, frequency := range frequencies {
 		if frequency == minFrequency {
 			tieCount--
 		}
 		if frequency > minFrequency || frequency == minFrequency && tieCount >= 0 {
 			if err := builder.Insert(text, uint64(frequency)); err != nil {
-				return nil, err
+				return err
+			}
+			if entryCount++; output.Len() > maxBytes {
+				break
 			}
 		}
 	}
-	err = builder.Close()
-	return output.Bytes(), err
+	if output.Len() > maxBytes && entryCount > 1 {
+		return buildFST(output, frequencies, entryCount*15/16, maxBytes)
+	}
+	return builder.Close()
 }
 
 // findCutoff returns the lowest of the maxEntries highest frequencies, and how many of those equal it.
@@ -131,12 +148,11 @@ func Decode(encoding []byte) (*Statistics, error) {
 		return nil, fmt.Errorf("%w: term statistics of %d bytes do not match their digest", safefile.ErrCorrupt, len(encoding))
 	}
 	decoder := wire.NewDecoder(content)
-	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint())}
-	statistics.termBytes = decoder.ReadBytes()
-	wordBytes, endingBytes := decoder.ReadBytes(), decoder.ReadBytes()
+	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint()), maxSetBytes: math.MaxInt}
+	termBytes, wordBytes, endingBytes := decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBytes()
 	err := decoder.Finish()
 	if err == nil {
-		statistics.terms, err = vellum.Load(statistics.termBytes)
+		statistics.terms, err = vellum.Load(termBytes)
 	}
 	if statistics.words = statistics.terms; err == nil && len(wordBytes) > 0 {
 		statistics.words, err = vellum.Load(wordBytes)
@@ -156,12 +172,6 @@ func (s *Statistics) GetEncoding() []byte { return s.encoding }
 // GetDigest identifies the content.
 func (s *Statistics) GetDigest() [sha256.Size]byte {
 	return [sha256.Size]byte(s.encoding[len(s.encoding)-sha256.Size:])
-}
-
-// DiffersOnlyInSample reports whether other has the same terms and frequencies, and the words of both may be sampled.
-func (s *Statistics) DiffersOnlyInSample(other *Statistics) bool {
-	return s.documentCount >= SampledDocumentCount && s.documentCount == other.documentCount &&
-		s.words != s.terms && other.words != other.terms && bytes.Equal(s.termBytes, other.termBytes)
 }
 
 // GetDocumentCount returns the number of documents that were counted.

@@ -1,6 +1,7 @@
 package termstats
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
@@ -42,25 +43,6 @@ func buildStatistics(t *testing.T, terms, words Frequencies) *Statistics {
 	return statistics
 }
 
-func TestDiffersOnlyInSample(t *testing.T) {
-	build := func(documentCount, frequency int, word string) *Statistics {
-		var words Frequencies
-		if word != "" {
-			words = iterateMap(map[string]int{word: 1})
-		}
-		statistics, err := Build(documentCount, iterateMap(map[string]int{"run": frequency}), words)
-		require.NoError(t, err)
-		return statistics
-	}
-	const large, small = SampledDocumentCount, SampledDocumentCount - 1
-	assert.True(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 5, "running")))
-	assert.False(t, build(small, 5, "runs").DiffersOnlyInSample(build(small, 5, "running")))
-	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 6, "runs")))
-	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large+1, 5, "runs")))
-	assert.False(t, build(large, 5, "runs").DiffersOnlyInSample(build(large, 5, "")))
-	assert.False(t, build(large, 5, "").DiffersOnlyInSample(build(large, 5, "runs")))
-}
-
 func TestDecodeDetectsDamage(t *testing.T) {
 	original := buildStatistics(t, iterateMap(map[string]int{"run": 50}), iterateMap(map[string]int{"running": 40}))
 	decoded, err := Decode(original.GetEncoding())
@@ -80,9 +62,9 @@ func TestDecodeDetectsDamage(t *testing.T) {
 }
 
 func TestOnlyTheMostFrequentEntriesAreKept(t *testing.T) {
-	encoding, err := buildFST(iterateMap(map[string]int{"a": 1, "b": 2, "c": 2, "d": 2, "e": 9, "f": 3}), 4)
-	require.NoError(t, err)
-	fst, err := vellum.Load(encoding)
+	var encoding bytes.Buffer
+	require.NoError(t, buildFST(&encoding, iterateMap(map[string]int{"a": 1, "b": 2, "c": 2, "d": 2, "e": 9, "f": 3}), 4, 1000))
+	fst, err := vellum.Load(encoding.Bytes())
 	require.NoError(t, err)
 	assert.Equal(t, map[string]int{"b": 2, "c": 2, "e": 9, "f": 3}, collectMap(sumFrequencies([]*vellum.FST{fst})))
 }

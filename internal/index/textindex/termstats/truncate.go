@@ -15,7 +15,7 @@ func (s *Statistics) Truncate(maxBytes int) (truncated *Statistics, err error) {
 	truncated, entryCount := s, max(s.terms.Len(), s.words.Len())
 	for err == nil && len(truncated.encoding) > maxBytes && entryCount > 1 {
 		entryCount = max(1, entryCount*maxBytes/len(truncated.encoding)*15/16)
-		truncated, err = buildWithLimit(s.documentCount, sumFrequencies([]*vellum.FST{s.terms}), words, endings, entryCount)
+		truncated, err = buildWithLimit(s.documentCount, s.IterateTerms(), words, endings, entryCount, s.maxSetBytes)
 	}
 	return truncated, err
 }

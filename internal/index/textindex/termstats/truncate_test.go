@@ -38,3 +38,18 @@ func TestTruncateKeepsTheMostFrequentTermsThatFit(t *testing.T) {
 		}
 	}
 }
+
+func TestBuildStaysWithinItsBytes(t *testing.T) {
+	const maxSetBytes = 20_000
+	frequencies := map[string]int{}
+	for i := range 2000 {
+		frequencies[fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, i)))] = 1 + i
+	}
+	built, err := BuildWithin(maxSetBytes, 2000, iterateMap(frequencies), nil)
+	require.NoError(t, err)
+	replaced, err := built.ReplaceWords(iterateMap(frequencies))
+	require.NoError(t, err)
+	require.InEpsilon(t, maxSetBytes, len(built.GetEncoding()), 0.25)
+	require.InEpsilon(t, 2*maxSetBytes, len(replaced.GetEncoding()), 0.25)
+	require.Equal(t, 2000, replaced.FindCompletions("", 1)[0].Frequency)
+}

@@ -7,8 +7,8 @@ import (
 	"github.com/lagbound/lagbound/internal/index/textindex/termdict"
 )
 
-// WordCounter counts the documents that have each unstemmed word. An index with a language holds only stems, so the
-// words must come from its records. It is not safe for concurrent use.
+// WordCounter counts the documents that have each unstemmed word. An index with stems and no word terms lacks those, so
+// they must come from its records. It is not safe for concurrent use.
 type WordCounter struct {
 	batch *bm25.Batch
 	// dictionary has a reference to a word for each of its documents.

@@ -11,7 +11,7 @@ import (
 // minStatisticsBytes holds the unstemmed words of a sample, and leaves room for terms that are added meanwhile.
 const minStatisticsBytes = 8 << 20
 
-// ListCompletions returns the first limit terms that begin with prefix and that a row has, whether or not it is in scope.
+// ListCompletions is that of textindex.Index. It considers every row, whether or not it is in scope.
 func (c *Component) ListCompletions(ctx context.Context, scope rowtable.Scope, prefix string, limit int,
 ) (terms []string, err error) {
 	err = c.readRows(ctx, scope, rowtable.ReaderBytes+c.index.EstimateCompletionBytes(limit), func(rows *rowtable.Reader) error {
@@ -42,9 +42,9 @@ func (c *Component) GetChangeCount() (changeCount uint64, documentCount int) {
 	return c.initialChangeCount + stats.ChangeCount, stats.DocumentCount
 }
 
-// BuildStatistics is textindex.Index.BuildStatistics for the rows of scope, which has no filter. An index with a
-// language holds only stems, so the unstemmed words come from records.
-func (c *Component) BuildStatistics(ctx context.Context, scope rowtable.Scope, records RecordSource,
+// BuildStatistics is textindex.Index.BuildStatistics for the rows of scope, which has no filter. The result has at
+// most maxBytes. If the index has stems and no word terms, the unstemmed words come from records.
+func (c *Component) BuildStatistics(ctx context.Context, scope rowtable.Scope, records RecordSource, maxBytes int,
 ) (statistics *termstats.Statistics, isExact bool, err error) {
 	table := c.environment.Rows
 	scratchBytes := min(c.index.EstimateStatisticsBytes()+minStatisticsBytes, int64(table.GetScanLimit()/4))
@@ -55,11 +55,15 @@ func (c *Component) BuildStatistics(ctx context.Context, scope rowtable.Scope, r
 	defer table.ReleaseScratch(scratch)
 	budget := memory.NewBudget("scan memory for term statistics", max(scratchBytes, termstats.MinScratchBytes))
 	err = c.readRows(ctx, scope, 0, func(rows *rowtable.Reader) (err error) {
-		statistics, isExact, err = c.index.BuildStatistics(rowtable.Source{RunSlice: rows.RunSlice, Filter: rows.Matcher}, budget)
+		source := rowtable.Source{RunSlice: rows.RunSlice, Filter: rows.Matcher}
+		statistics, isExact, err = c.index.BuildStatistics(source, budget, maxBytes)
 		return err
 	})
-	if err == nil && c.kind.Analyzer.HasStemmer() {
+	if err == nil && c.kind.Analyzer.HasStemmer() && !c.kind.Analyzer.HasWordTerms() {
 		statistics, err = c.addWords(ctx, scope, statistics, records, budget)
+	}
+	if err == nil {
+		statistics, err = statistics.Truncate(maxBytes)
 	}
 	return statistics, isExact, err
 }

@@ -11,7 +11,7 @@ import (
 
 // AdoptSettings gives schema the language, synonyms and field options of message, and returns the names of those that
 // it lacked. It keeps those that message lacks, and fails if both have one and they differ.
-// Schema.PlanTextIndex must follow.
+// PlanIndex and CheckSynonyms must follow.
 func AdoptSettings(schema *record.Schema, message *lagboundv1.Schema) (adoptedNames []string, _ error) {
 	requested := &record.Schema{Fields: slices.Clone(schema.Fields)}
 	for i := range requested.Fields {

@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/bm25"
-	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
 )
 
@@ -21,7 +20,7 @@ func getAnalyzer(name string) (*analyzer.Analyzer, error) {
 	if shared, isCached := analyzers.Load(name); isCached {
 		return shared.(*analyzer.Analyzer), nil
 	}
-	created, err := analyzer.New(cmp.Or(name, analyzer.NameWithoutLanguage))
+	created, err := analyzer.New(cmp.Or(name, analyzer.FormatName("", analyzer.Version1)))
 	if err != nil {
 		return nil, err
 	}
@@ -29,25 +28,13 @@ func getAnalyzer(name string) (*analyzer.Analyzer, error) {
 	return shared.(*analyzer.Analyzer), nil
 }
 
-// SetSettings validates and replaces the language and the synonyms. An empty language selects no stemming.
-// Schema.PlanTextIndex or Schema.InitializeTextIndex must follow.
-func SetSettings(schema *record.Schema, language string, synonyms [][]string) (err error) {
-	name := schema.Text.Analyzer
-	if language == "" {
-		name = ""
-	} else if language != schema.Text.Language {
-		if name, err = analyzer.GetLatestName(language); err != nil {
-			return err
-		}
-	}
-	textAnalyzer, err := getAnalyzer(name)
-	if err != nil {
+// SetSettings replaces the language and the synonyms. An empty language selects no stemming. PlanIndex and
+// CheckSynonyms must follow.
+func SetSettings(schema *record.Schema, language string, synonyms [][]string) error {
+	if err := analyzer.CheckLanguage(language); err != nil {
 		return err
 	}
-	if _, err := expansion.NewParser(textAnalyzer, synonyms); err != nil {
-		return err
-	}
-	schema.Text.Language, schema.Text.Analyzer, schema.Text.Synonyms = language, name, nil
+	schema.Text.Language, schema.Text.Synonyms = language, nil
 	if len(synonyms) > 0 {
 		schema.Text.Synonyms = synonyms
 	}
@@ -58,7 +45,7 @@ func SetSettings(schema *record.Schema, language string, synonyms [][]string) (e
 type FieldOptions struct{ Weight, MeanLength *float64 }
 
 // SetFieldOptions validates and replaces the options of a text field.
-// Schema.PlanTextIndex or Schema.InitializeTextIndex must follow.
+// PlanIndex must follow.
 func SetFieldOptions(field *record.Field, options FieldOptions) error {
 	if field.LogicalType != record.Text {
 		return fmt.Errorf("field %q has type %s, but only a text field takes weight and mean_length",

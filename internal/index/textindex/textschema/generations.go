@@ -1,0 +1,122 @@
+package textschema
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
+	"github.com/lagbound/lagbound/internal/index/textindex/expansion"
+)
+
+// getLatestName returns the record.TextSettings.Analyzer of a new index.
+func getLatestName(language string, clusterVersion version.Version) string {
+	switch {
+	case clusterVersion.IsActive(version.TextAnalyzers):
+		return analyzer.FormatName(language, analyzer.Version2)
+	case language == "":
+		return ""
+	}
+	return analyzer.FormatName(language, analyzer.Version1)
+}
+
+func hasLanguage(textIndex *record.TextIndex, language string) bool {
+	textAnalyzer, err := getAnalyzer(textIndex.Analyzer)
+	return err == nil && textAnalyzer.GetLanguage() == language
+}
+
+// PlanIndex selects the analyzer for the language, and calls Schema.PlanTextIndex. It keeps an older analyzer if the
+// change then needs no new build, so that such a change needs no memory either.
+func PlanIndex(schema *record.Schema, clusterVersion version.Version) {
+	for _, existing := range slices.Backward(schema.ListTextIndexes()) {
+		planned := *schema
+		planned.Text.Analyzer = existing.Analyzer
+		planned.PlanTextIndex()
+		if hasLanguage(existing, schema.Text.Language) && planned.Text.IndexCount == schema.Text.IndexCount {
+			*schema = planned
+			return
+		}
+	}
+	schema.Text.Analyzer = getLatestName(schema.Text.Language, clusterVersion)
+	if schema.PlanTextIndex(); schema.Text.Language == "" && len(schema.ListTextIndexes()) == 0 {
+		schema.Text.Analyzer = ""
+	}
+}
+
+// InitializeIndex is PlanIndex and CheckSynonyms for the schema of a new cluster, which has no record to index.
+func InitializeIndex(schema *record.Schema, clusterVersion version.Version) error {
+	schema.Text.Index, schema.Text.IndexCount = nil, 0
+	PlanIndex(schema, clusterVersion)
+	schema.InitializeTextIndex()
+	if err := CheckSynonyms(schema, clusterVersion); err != nil {
+		return fmt.Errorf("text: %w", err)
+	}
+	return nil
+}
+
+// CheckSynonyms validates the synonyms for the declared analyzer, and for that of each text index that answers or will.
+func CheckSynonyms(schema *record.Schema, clusterVersion version.Version) error {
+	names := []string{schema.Text.Analyzer}
+	for _, textIndex := range slices.Backward(schema.ListTextIndexes()) {
+		names = append(names, textIndex.Analyzer)
+	}
+	for i, name := range slices.Compact(names) {
+		textAnalyzer, err := getAnalyzer(name)
+		if err == nil {
+			err = checkSynonymsForLanguage(textAnalyzer.GetLanguage(), schema.Text.Synonyms, clusterVersion)
+		}
+		if err != nil && i > 0 {
+			return fmt.Errorf("%w in the language of the present index, which answers until the new one is ready", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSynonymsForLanguage accepts all that Version1 does, so that every backup can be restored.
+func checkSynonymsForLanguage(language string, synonyms [][]string, clusterVersion version.Version) error {
+	first, err := getAnalyzer(analyzer.FormatName(language, analyzer.Version1))
+	if err != nil {
+		return err
+	}
+	if expansion.ValidateSynonyms(first, synonyms) != nil {
+		latest, err := getAnalyzer(getLatestName(language, clusterVersion))
+		if err != nil {
+			return err
+		}
+		return expansion.ValidateSynonyms(latest, synonyms)
+	}
+	if !clusterVersion.IsActive(version.RepeatedSynonyms) && expansion.ExceedsLimitWithDuplicates(first, synonyms) {
+		return clusterVersion.CheckActive(version.RepeatedSynonyms)
+	}
+	return nil
+}
+
+// NeedsUpgrade reports whether the text index has an outdated analyzer, and no index of any kind is being built.
+func NeedsUpgrade(schema *record.Schema, clusterVersion version.Version) bool {
+	return schema.Text.Index != nil && !schema.IsBuilding() &&
+		schema.Text.Index.Analyzer != getLatestName(schema.Text.Language, clusterVersion)
+}
+
+// StartUpgrade plans the build that NeedsUpgrade calls for.
+func StartUpgrade(schema *record.Schema, clusterVersion version.Version) {
+	schema.Text.Analyzer = getLatestName(schema.Text.Language, clusterVersion)
+	schema.PlanTextIndex()
+}
+
+// IsUpgrading reports whether a text index is being built only for the version of its analyzer.
+func IsUpgrading(schema *record.Schema) bool {
+	present, next := schema.Text.Index, schema.Text.NextIndex
+	return present != nil && next != nil && hasLanguage(present, schema.Text.Language) &&
+		slices.Equal(present.ListFields(), next.Fields)
+}
+
+// CancelUpgrade abandons the build for which IsUpgrading is true, if there is one.
+func CancelUpgrade(schema *record.Schema) {
+	if IsUpgrading(schema) {
+		schema.Text.Analyzer = schema.Text.Index.Analyzer
+		schema.PlanTextIndex()
+	}
+}
