@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/fieldtype"
@@ -36,8 +37,12 @@ func Float64(value float64) *lagboundv1.Value { return fieldtype.NewFloat64(valu
 func Bool(value bool) *lagboundv1.Value { return fieldtype.NewBool(value) }
 
 // Timestamp returns a value for a timestamp field, without any fraction of a microsecond.
-// time.UnixMicro(value.GetTimestampMicros()) converts it back.
-func Timestamp(value time.Time) *lagboundv1.Value { return fieldtype.NewTimestamp(value.UnixMicro()) }
+// time.UnixMicro(value.GetTimestampMicros()) converts it back. A node refuses a time outside the years 1 to 9999.
+func Timestamp(value time.Time) *lagboundv1.Value {
+	const maxSeconds = math.MaxInt64/1_000_000 - 1 // UnixMicro would overflow.
+	seconds := min(max(value.Unix(), -maxSeconds), maxSeconds)
+	return fieldtype.NewTimestamp(time.Unix(seconds, int64(value.Nanosecond())).UnixMicro())
+}
 
 // GeoPoint returns a value for a geo_point field.
 func GeoPoint(latitude, longitude float64) *lagboundv1.Value {

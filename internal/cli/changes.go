@@ -93,6 +93,9 @@ func (c *changesCommand) Run(ctx context.Context, streams *streams) error {
 		fmt.Fprintf(streams.stderr, "Continue with: --cursor %s\n", request.Cursor)
 	}
 	if ctx.Err() != nil && client.GetCode(err) != 0 {
+		if !c.Follow {
+			return errors.New("interrupted before the last change, so the output is incomplete")
+		}
 		return nil // A signal is the usual end of this command.
 	}
 	return err
@@ -136,6 +139,9 @@ func (c *changesCommand) printChanges(
 		// The response with the first cursor has no record.
 		isComplete := len(page.GetChanges()) == 0 && (request.Cursor != "" || !c.WithExisting)
 		if request.Cursor = page.GetCursor(); !c.Follow && isComplete {
+			if len(page.GetMissingShards()) > 0 {
+				return &client.Error{Code: client.Unavailable, Message: "the output is incomplete: " + describeMissingShards(page)}
+			}
 			return nil
 		}
 	}

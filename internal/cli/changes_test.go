@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"os"
@@ -52,6 +53,23 @@ func TestChangesPrintsNoPayloadThatTheNodeOmitted(t *testing.T) {
 	printed, err := os.ReadFile(output.Name())
 	require.NoError(t, err)
 	require.Contains(t, string(printed), `{"id":"a","version":0,"fields":{}}`)
+}
+
+// W620
+func TestChangesWithoutFollowFailsUnlessItsOutputIsComplete(t *testing.T) {
+	startFakeNode(t, &lagboundv1.ReadChangesResponse{Cursor: "next", MissingShards: []uint64{2}}, nil)
+	var stderr strings.Builder
+	require.Equal(t, exitFailure, Run([]string{"changes", "--no-follow"}, strings.NewReader(""), io.Discard, &stderr))
+	require.Contains(t, stderr.String(), "the output is incomplete")
+
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	output := &streams{stdout: io.Discard, stderr: io.Discard}
+	command := &changesCommand{Follow: true}
+	command.Endpoints = []string{os.Getenv("LAGBOUND_ENDPOINTS")}
+	require.NoError(t, command.Run(interrupted, output))
+	command.Follow = false
+	require.ErrorContains(t, command.Run(interrupted, output), "the output is incomplete")
 }
 
 func TestChangesStartsAfterAPartialLine(t *testing.T) {

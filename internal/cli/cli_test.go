@@ -256,6 +256,9 @@ func TestAmbiguousArgumentsSendNothing(t *testing.T) {
 	_, requests := startFakeNode(t, nil, apierror.New(apierror.PermissionDenied, "unexpected request"))
 	for commandLine, expected := range map[string]string{
 		`purge --filter {"seller":"s"} --filter={"price":1}`: "--filter is given twice",
+		`delete a --if-version 1 --if-version 2`:             "--if-version is given twice",
+		`purge --max-count 1 --max-count 900`:                "--max-count is given twice",
+		`put a --payload {} --payload []`:                    "--payload is given twice",
 		`query --order-by price --order-by seller`:           "--order-by is given twice",
 		`delete a --idempotency-key --if-version=1`:          "--idempotency-key is followed by the flag --if-version",
 		`import absent.csv --checkpoint --dry-run`:           "--checkpoint is followed by the flag --dry-run",

@@ -21,7 +21,7 @@ type jobFlags struct {
 	Body string `arg:"" optional:"" help:"The request in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	filterFlag
 	DryRun   *bool   `help:"Only count the matching records."`
-	MaxCount *uint64 `placeholder:"N" help:"Change nothing if more than N records match."`
+	MaxCount *uint64 `once:"one limit" placeholder:"N" help:"Change nothing if more than N records match."`
 	Wait     bool    `help:"Return when the job has ended."`
 }
 

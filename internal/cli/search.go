@@ -19,7 +19,7 @@ type searchCommand struct {
 	Match         *string  `enum:"all,any,auto" placeholder:"TERMS" help:"The terms of --text that a record needs: all, any, or auto (default), which is any if none has all."`
 	Typos         *bool    `negatable:"" help:"Correct misspelled terms of --text (default)."`
 	Prefix        *bool    `help:"Also match the last term of --text as a prefix."`
-	Embedding     *string  `xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
+	Embedding     *string  `once:"one embedding" xor:"target" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	LikeID        string   `once:"one id" xor:"target" placeholder:"ID" help:"Search near this record's embedding, and leave the record out."`
 	Using         string   `once:"one embedding" placeholder:"NAME" help:"The embedding to search (default: the one named default)."`
 	K             *uint32  `short:"k" placeholder:"N" help:"Number of results (default 10, at most 1000)."`

@@ -20,8 +20,8 @@ import (
 type writeFlags struct {
 	ID string `arg:"" help:"The record's id."`
 	clientFlags
-	IfVersion      *uint64 `placeholder:"N" help:"Fail unless the record has this version. 0 requires it to be absent."`
-	SourceVersion  *uint64 `placeholder:"N" help:"Skip the write unless N is above the id's stored source version."`
+	IfVersion      *uint64 `once:"one version" placeholder:"N" help:"Fail unless the record has this version. 0 requires it to be absent."`
+	SourceVersion  *uint64 `once:"one version" placeholder:"N" help:"Skip the write unless N is above the id's stored source version."`
 	IdempotencyKey string  `placeholder:"KEY" help:"Makes repeating this command safe for 10 minutes."`
 }
 
@@ -44,9 +44,9 @@ type changeFlags struct {
 	writeFlags
 	Body           string   `arg:"" optional:"" help:"The change in the JSON form of the HTTP API, or @FILE, or - for standard input. Flags take precedence."`
 	Field          []string `short:"f" sep:"none" placeholder:"NAME=VALUE" help:"A field, typed by the cluster's schema. A list is comma-separated or a JSON array. Repeatable."`
-	Embedding      *string  `placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
+	Embedding      *string  `once:"one embedding" placeholder:"NUMBERS" help:"Comma-separated numbers or a JSON array, or @FILE, or - for standard input."`
 	NamedEmbedding []string `sep:"none" placeholder:"NAME=NUMBERS" help:"A named embedding, in the forms of --embedding. null removes it. Repeatable."`
-	Payload        *string  `placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
+	Payload        *string  `once:"one JSON value" placeholder:"JSON" help:"Any JSON value, or @FILE, or - for standard input."`
 }
 
 func (f *changeFlags) isEmpty() bool {

@@ -513,3 +513,47 @@
 - [Leads: reused replica IDs, and fenced replicas that counted as live](lead-replica-ids-and-fenced-replicas.md)
 - [A slow commit shortened the 10 minutes of a saved result](lead-slow-commit.md)
 - [Leads: `verify` with a full index, and removals from stale metadata](leads-verify-and-removal.md)
+- [H361: an update that set a long text never patched a record](H361-update-with-text-never-runs.md)
+- [H362: an update that waited for memory stopped the expiry and all purges](H362-waiting-updates-block-purges.md)
+- [H427: a backup from during a text rebuild restored without a text index](H427-restore-loses-text-index.md)
+- [L341: `backup --resume` succeeded without the earlier parts](L341-resumed-backup-lacks-parts.md)
+- [L420: the commands of 0.5.0 printed `null` for later field types](L420-old-command-prints-null.md)
+- [L423: `import --resume` skipped the rows of an embedding that was added again](L423-import-resume-skips-readded-embedding.md)
+- [L429: a backup by 0.5.0 activated a suspended expiry schedule](L429-old-backup-activates-expiry.md)
+- [L523: a delayed purge request started again after its retry was done](L523-delayed-purge-starts-after-its-retry.md)
+- [L524: the export of 0.5.0 omits named embeddings and source versions (open)](L524-old-export-omits-embeddings.md)
+- [R340: a backup to S3 could not finish over a slow link](R340-s3-transfer-cut.md)
+- [R344: `LAGBOUND_S3_CREDENTIALS_COMMAND` was ignored](R344-s3-command-variable.md)
+- [R348: two simultaneous backups to one directory both failed](R348-simultaneous-backups-both-fail.md)
+- [R422: after a change of embeddings, the repeat of an applied write failed](R422-retry-fails-after-embedding-drop.md)
+- [R424: a repeated restore succeeded after an embedding was dropped](R424-repeated-restore-omits-embedding.md)
+- [R425: a node with an old schema refused a `default` that was added again](R425-stale-node-refuses-readded-default.md)
+- [R521: one stalled S3 request failed a backup](R521-stalled-s3-request.md)
+- [R531: 0.5.0 called an intact backup corrupt](R531-old-restore-calls-backup-corrupt.md)
+- [R537: on a full disk, the repeat of an applied write was refused](R537-full-disk-refuses-a-retry.md)
+- [R633: the first example of the guide to embeddings sometimes found nothing](R633-embeddings-example-returns-nothing.md)
+- [U18: more effort cannot recover a row that its 1-bit bound has excluded](U18-effort-cannot-widen-bounds.md)
+- [U69: the retries of a job's steps started up to 1,024 goroutines at once](U69-retry-timers-start-goroutines.md)
+- [W304: `patch` discarded a repeated `--increment`](W304-repeated-increment-flag-is-dropped.md)
+- [W307: the record of `like_id` counts as a text match](W307-like-id-record-blocks-text-fallback.md)
+- [W400: a hybrid search omits a record whose edit moves it between the rankings](W400-hybrid-search-drops-an-edited-record.md)
+- [W421: a restore into an existing cluster dropped the text settings](W421-restore-drops-text-settings.md)
+- [W428: an export with a `$text` prefix omitted matches](W428-export-ignores-incomplete-terms.md)
+- [W480: a node with an old schema acknowledged a removal without effect](W480-stale-node-acknowledges-clear-without-effect.md)
+- [W481: the feed of a node with an old schema reported `default` as removed](W481-stale-node-feed-drops-default-embedding.md)
+- [W482 and W622: clients took a gateway's JSON error for a definite refusal](W482-python-trusts-gateway-json-error.md)
+- [W483: a Python filter with a NumPy float32 missed the records with that value](W483-python-float32-filter-misses-equal-value.md)
+- [W500: a hybrid search returns a record's new version at the rank of its old one](W500-hybrid-search-ranks-an-old-version.md)
+- [W501: a boosted vector search omits a record whose edit moves it between two boosts](W501-boosted-search-drops-a-record-between-filters.md)
+- [W502: a prefix query omits a record whose edit has a new completion](W502-prefix-search-drops-an-edited-record.md)
+- [W503: with 4-bit codes, searches among near-duplicates miss neighbors](W503-4-bit-codes-lose-near-duplicates.md)
+- [W504: with `max_distance`, a graph search returns fewer records than match](W504-max-distance-makes-a-short-page-incomplete.md)
+- [W505: a hybrid search with `group_by` returns a short page if one of its records is sold](W505-grouped-hybrid-page-is-short.md)
+- [W525: an export put two embeddings into one column](W525-export-mixes-embeddings.md)
+- [W526: a node that was paused ignored acknowledged synonyms](W526-stale-node-ignores-synonyms.md)
+- [W529: a backup through Python restored a dropped embedding](W529-python-backup-mixes-embeddings.md)
+- [W541: stored values that later became reserved disappeared](W541-stored-reserved-values.md)
+- [W620: an interrupted `changes --no-follow` exited with 0](W620-interrupted-copy-exits-with-success.md)
+- [W621: Python raised "not applied" after it had applied operations](W621-python-write-hides-applied-operations.md)
+- [W623: a timestamp bound loses its fraction of a microsecond](W623-timestamp-bound-is-truncated.md)
+- [W631: the Go client turned a far-future time into 1970](W631-go-timestamp-overflows-to-1970.md)

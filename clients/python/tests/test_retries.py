@@ -442,3 +442,16 @@ def test_timeout_closes_the_other_idle_connections(proxy: FaultProxy) -> None:
         proxy.faults = ["silent", "forward"]
         proxied.read(["a"])
     assert proxy.client_ports[-1] not in idle_ports
+
+
+@pytest.mark.parametrize("count", [10, 1500, 4500])
+def test_error_of_the_iterable_hides_no_applied_operation(client: Client, count: int) -> None:
+    def generate_puts() -> Iterator[lagbound.Put]:
+        yield from (lagbound.Put(f"m{number}", fields={"price": 621}) for number in range(count))
+        raise lagbound.UnavailableError("the source has failed")
+
+    with pytest.raises(lagbound.LagboundError) as raised:
+        client.write(generate_puts(), raise_on_error=False)
+    error = raised.value
+    reported_count = len(error.results) if isinstance(error, lagbound.BatchError) else 0
+    assert client.count({"price": 621}) == reported_count == (count if count > 1000 else 0)

@@ -117,19 +117,26 @@ class WriteResult:
 
 
 class BatchError(LagboundError):
-    """Some operations failed. The others were applied. `results` has one entry for each."""
+    """Some operations failed. The others were applied. `results` has one entry for each.
 
-    def __init__(self, results: list[WriteResult]) -> None:
+    `iteration_error`, unless None, ended the iterable of operations after those in `results`.
+    """
+
+    def __init__(
+        self, results: list[WriteResult], iteration_error: LagboundError | None = None
+    ) -> None:
         self.results = results
+        self.iteration_error = iteration_error
         self.failures = [result for result in results if result.error is not None]
-        first = self.failures[0]
-        super().__init__(
-            f"{len(self.failures)} of {len(results)} operations failed, "
-            f"the first on id {first.id!r} with {first.error!r}"
-        )
+        message = f"{len(self.failures)} of {len(results)} operations failed"
+        if self.failures:
+            message += f", the first on id {self.failures[0].id!r} with {self.failures[0].error!r}"
+        if iteration_error:
+            message += f", the others were applied, and the iterable raised {iteration_error!r}"
+        super().__init__(message)
 
-    def __reduce__(self) -> tuple[type["BatchError"], tuple[list[WriteResult]]]:
-        return BatchError, (self.results,)
+    def __reduce__(self) -> tuple[type["BatchError"], tuple[object, ...]]:
+        return BatchError, (self.results, self.iteration_error)
 
 
 def is_node_error(status: int, error: object) -> bool:

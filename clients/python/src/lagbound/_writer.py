@@ -13,6 +13,7 @@ from typing import Any
 
 from lagbound._call_start import Instant, read_clocks
 from lagbound._errors import (
+    BatchError,
     InvalidArgumentError,
     LagboundError,
     OutcomeUnknownError,
@@ -64,6 +65,8 @@ class Writer:
         self._prefix = b'{"elastic":true,"operations":[' if elastic else b'{"operations":['
         self._results: list[WriteResult] = []
         self._errors_by_id: dict[str, LagboundError] = {}
+        self._has_full_batch = False
+        self._iteration_error: LagboundError | None = None
         # Set once a whole request has failed, so that the rest do not each wait for the timeout.
         self._fatal_error: LagboundError | None = None
         # Requests that arrived too slowly are retried one at a time, so each has the whole link.
@@ -71,11 +74,25 @@ class Writer:
 
     def write_operations(self, operations: Iterable[Operation]) -> list[WriteResult]:
         """Return one result for each operation, in order."""
-        batches = self._split_batches(operations)
+        self._send_batches(self._split_batches(self._stop_at_error(operations)))
+        # The class of the iterable's own error would say that nothing was applied.
+        if self._iteration_error:
+            raise BatchError(self._results, self._iteration_error) from self._iteration_error
+        return self._results
+
+    def _stop_at_error(self, operations: Iterable[Operation]) -> Iterator[Operation]:
+        try:
+            yield from operations
+        except LagboundError as error:
+            if not self._has_full_batch:
+                raise
+            self._iteration_error = error
+
+    def _send_batches(self, batches: Iterator[_Batch]) -> None:
         head = list(islice(batches, 2))
         if len(head) == 1:
             self._send_batch(head[0])
-            return self._results
+            return
         in_flight: deque[tuple[set[str], Future[None]]] = deque()
         with ThreadPoolExecutor(_MAX_CONCURRENCY, "lagbound-write") as executor:
             for batch in chain(head, batches):
@@ -92,7 +109,6 @@ class Writer:
                     self._send_batch(batch)
             for _, future in in_flight:
                 future.result()
-        return self._results
 
     def _split_batches(self, operations: Iterable[Operation]) -> Iterator[_Batch]:
         """Give the operations on one id another key index in each request.
@@ -105,6 +121,7 @@ class Writer:
         is_packed = self._transport.accepts_packed_embeddings()
         for index, operation in enumerate(operations):
             if index - start == MAX_BATCH_SIZE or byte_count >= _MAX_BATCH_BYTES:
+                self._has_full_batch = True
                 yield batch
                 batch, start, byte_count = _Batch(), index, 0
                 is_packed = self._transport.accepts_packed_embeddings()
