@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/rundir"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // systemFS is vfs.Default without the faults that a test injects into the data directory's disk.
@@ -46,25 +47,27 @@ func resolvePath(path string) string {
 	return filepath.Join(resolvePath(filepath.Dir(path)), filepath.Base(path))
 }
 
+func (n *node) getRunDirectoryConfig(id transport.NodeID) rundir.Config {
+	return rundir.Config{
+		FS: n.config.RunFS, Root: n.config.RunDirectory, NodeID: uint64(id), PeerAddress: n.peerAddress, BootID: n.config.BootID,
+		OnWriteError: func(err error) {
+			n.config.Logger.Warn("cannot write to --run-dir, so a restart counts as a reboot until a write succeeds", "error", err)
+		},
+	}
+}
+
 // openRunDirectory precedes every write to the Raft log.
-func (n *node) openRunDirectory(peerAddress string) (err error) {
-	n.runDirectory, err = rundir.Open(rundir.Config{
-		FS: n.config.RunFS, Root: n.config.RunDirectory,
-		NodeID: uint64(n.transport.NodeID()), PeerAddress: peerAddress, BootID: n.config.BootID,
-	})
-	if err != nil {
+func (n *node) openRunDirectory() (err error) {
+	if n.runDirectory, err = rundir.Open(n.getRunDirectoryConfig(n.transport.NodeID())); err != nil {
 		return fmt.Errorf("--run-dir %s: %w", n.config.RunDirectory, err)
 	}
 	n.registerCloser("run directory", n.runDirectory.Close)
 	return n.directory.removeObsoleteFiles()
 }
 
-// removeRunDirectory follows the last use of a node ID.
-func (n *node) removeRunDirectory() {
-	if n.runDirectory == nil {
-		return
-	}
-	if err := n.runDirectory.Remove(); err != nil {
+// removeRunDirectory follows the departure of a node ID. Until then, data that was set aside may return with its stamp.
+func (n *node) removeRunDirectory(id transport.NodeID) {
+	if err := rundir.Remove(n.getRunDirectoryConfig(id)); err != nil {
 		n.config.Logger.Warn("could not remove the node's part of --run-dir", "error", err)
 	}
 }
@@ -78,36 +81,41 @@ func (n *node) beginConfirmation() error {
 	}
 	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current",
 		"local_stamp", verdict.String())
+	hasProof := n.proof.current.Load() != nil
 	n.host.RequireConfirmation(host.ConfirmationConfig{
 		Metadata: n.cluster.GetCopyMetadata(),
 		// Nodes that a recovery has given up would otherwise confirm each other in turn.
-		RequiresAllVoters: verdict == rundir.Revoked,
-		TrustsDisk:        n.config.TrustsDisk && verdict == rundir.Absent,
+		RequiresAllVoters:  verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
+		ListExtraWitnesses: func() []transport.NodeID { return n.proof.get().listSurvivors() },
+		CheckWaiver:        n.checkWaiver,
+		TrustsDisk:         n.config.TrustsDisk && verdict == rundir.Absent && !hasProof,
 		OnConfirmed: func() error {
 			n.config.Logger.Info("the data directory is confirmed to be current")
+			n.refuteSuccessors()
+			if err := n.discardProof(); err != nil {
+				return err
+			}
 			return n.runDirectory.StartTracking()
 		},
 	})
 	return nil
 }
 
-// handleSuccessor restarts the node without its local stamp at the first contact with each incarnation
-// that has given it up. If the recovery ran on a copy by mistake, the node's own voters confirm it again.
-func (n *node) handleSuccessor(incarnationID uint64) {
-	fact := fmt.Sprintf("successor-%016x", incarnationID)
-	hasMet, err := n.runDirectory.HasFact(fact)
-	if hasMet {
-		return
+// describeResumeRefusal returns peerpb.NodeReport.ResumeRefusal. A sole voter that was rolled back has its usual advice.
+func (n *node) describeResumeRefusal(state *metadata.State, status host.ConfirmationStatus) string {
+	proof := n.proof.get()
+	if state == nil || len(status.Awaited) == 0 || status.RequiresRecovery && len(proof.Successors) == 0 {
+		return ""
 	}
-	if err = errors.Join(err, n.runDirectory.RevokeStamp()); err == nil {
-		err = n.runDirectory.RecordFact(fact)
-	}
-	n.fail(errors.Join(fmt.Errorf("a recovery has given this node up, and continues as incarnation %016x", incarnationID), err))
+	return proof.describeWait(state, status.Awaited)
 }
 
 // checkStartIsConfirmed returns an error that names what the node waits for, and the command that ends the wait.
 func (n *node) checkStartIsConfirmed(state *metadata.State) error {
-	switch status := n.host.GetConfirmationStatus(); {
+	status := n.host.GetConfirmationStatus()
+	switch refusal := n.describeResumeRefusal(state, status); {
+	case refusal != "":
+		return errors.New("the node " + refusal)
 	case status.RequiresRecovery:
 		return errors.New("the node " + metadata.RecoveryAdvice)
 	case len(status.Awaited) > 0:

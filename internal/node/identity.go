@@ -139,6 +139,9 @@ func (d *dataDirectory) setSoleReplica(fileSystem vfs.FS, isSole bool) error {
 
 // retireIdentity makes the next start set the data aside and take a new identity.
 func (d *dataDirectory) retireIdentity(reason error) error {
+	if err := d.recordUnreadableFile(reason); err != nil {
+		return err
+	}
 	return safefile.WriteBytes(d.fs, d.getPath(retirementName), retirementFormat, []byte(reason.Error()))
 }
 
@@ -168,23 +171,40 @@ func (d *dataDirectory) wasReplacedIn(state *metadata.State, path string) bool {
 	return incarnationID == state.GetIncarnation().ID && state.WasReplaced(d.findRetiredNodeID(path))
 }
 
-// readRetiredState returns the metadata in the data that the node has last set aside by itself.
-// It returns nil if that is unreadable, or if Reset has run since.
-func (d *dataDirectory) readRetiredState() *metadata.State {
-	names, _ := d.fs.List(d.root) // Without the state, the node still has its --join.
-	var latestName, latestTime string
+// listRetiredSinceReset returns the paths of the data that the node has set aside by itself since the last Reset,
+// the newest first.
+func (d *dataDirectory) listRetiredSinceReset() (paths []string, err error) {
+	names, err := d.fs.List(d.root)
+	var resetTime string
 	for _, name := range names {
-		for _, prefix := range []string{retiredPrefix, resetPrefix} {
-			if suffix, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix && suffix > latestTime {
-				latestName, latestTime = name, suffix
-			}
+		if suffix, isReset := strings.CutPrefix(name, resetPrefix); isReset {
+			resetTime = max(resetTime, suffix)
 		}
 	}
-	if !strings.HasPrefix(latestName, retiredPrefix) {
-		return nil
+	slices.Sort(names)
+	for _, name := range slices.Backward(names) {
+		if suffix, isRetired := strings.CutPrefix(name, retiredPrefix); isRetired && suffix > resetTime {
+			paths = append(paths, d.fs.PathJoin(d.root, name))
+		}
 	}
-	state, _ := cluster.ReadStoredState(d.fs, d.fs.PathJoin(d.root, latestName, clusterName))
-	return state
+	return paths, err
+}
+
+// readFormerMembership describes the member that the node last was. It returns nil if
+// the node has set no data aside by itself, or if Reset has run since.
+func (d *dataDirectory) readFormerMembership(movedFrom string) (*metadata.FormerMembership, error) {
+	paths, err := d.listRetiredSinceReset()
+	if len(paths) == 0 {
+		return nil, err
+	}
+	// The newest data may be that of an identity which has never joined.
+	for _, path := range paths {
+		if former := cluster.ReadFormerMembership(d.fs, d.fs.PathJoin(path, clusterName), d.findRetiredNodeID(path)); former != nil {
+			former.MovedFrom = movedFrom
+			return former, nil
+		}
+	}
+	return &metadata.FormerMembership{NodeID: d.findRetiredNodeID(paths[0]), MovedFrom: movedFrom}, nil
 }
 
 // hasRetiredStore reports whether an earlier identity still has its store.

@@ -18,7 +18,7 @@ const diskSampleLifetime = time.Second
 // completeReport adds what only the whole node knows.
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
-	report.BuildVersion, report.PostponesFinalization = uint32(version.Current), n.config.PostponeFinalization
+	report.BuildVersion = uint32(version.Current)
 	report.SlowCause, report.UtilizationPercent = n.getSlowCause(), n.utilizationPercent.Load()
 	report.DiskBytes += n.logAndCheckpointBytes.Get()
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
@@ -35,6 +35,8 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	}
 	confirmation := n.host.GetConfirmationStatus()
 	report.RequiresRecovery, report.ConfirmationPending = confirmation.RequiresRecovery, confirmation.IsPending
+	report.ResumeRefusal = n.describeResumeRefusal(n.appliedState.Load(), confirmation)
+	report.LacksLocalStamp = n.runDirectory.LacksStamp()
 	for _, id := range confirmation.Awaited {
 		report.AwaitedVoters = append(report.AwaitedVoters, uint64(id))
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,13 +45,13 @@ func (n *node) checkReady() error {
 		return err
 	}
 	if state == nil || data == nil {
-		return errNotInitialized
+		return cmp.Or(n.cluster.GetDiscoverer().GetRejoinError(), errNotInitialized)
 	}
 	if err := n.cluster.CheckAttached(); err != nil {
 		return err
 	}
 	if err := n.checkStartIsConfirmed(state); err != nil {
-		if successor := n.cluster.GetDiscoverer().DescribeSuccessor(); successor != "" {
+		if successor := n.cluster.GetDiscoverer().DescribeSuccessor(); successor != "" && len(n.host.GetConfirmationStatus().Awaited) == 0 {
 			return fmt.Errorf("%s; if that recovery was a mistake: %w", successor, err)
 		}
 		if state.IsBeforePreviousRelease() {

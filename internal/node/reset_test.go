@@ -37,11 +37,15 @@ func TestOnlyItsOwnIncarnationPrunesRetiredDataAndNonePrunesResetData(t *testing
 	d := &dataDirectory{fs: vfs.NewMem(), root: "/data"}
 	state := writeMemberData(t, d)
 	require.NoError(t, d.fs.Rename("/data/current", "/data/retired-20000101T000000.000"))
-	require.NotNil(t, d.readRetiredState())
+	former, err := d.readFormerMembership("")
+	require.NoError(t, err)
+	require.Equal(t, &metadata.FormerMembership{NodeID: 7, IncarnationID: 1}, former)
 	writeMemberData(t, d)
 	resetPath, err := Reset(d.fs, d.root)
 	require.NoError(t, err)
-	require.Nil(t, d.readRetiredState(), "a node that was reset would join its former members")
+	former, err = d.readFormerMembership("")
+	require.NoError(t, err)
+	require.Nil(t, former, "a node that was reset would join its former members")
 
 	forked := state.Clone()
 	forked.Incarnations = []clusteridentity.Incarnation{{ID: 2}}

@@ -147,8 +147,12 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		return nil
 	case errors.Is(err, cluster.ErrDecommissioned):
 		logger.Info("the node was decommissioned, and stops")
-		n.removeRunDirectory()
+		n.removeRunDirectory(n.directory.identity.NodeID)
 		return nil
+	case errors.Is(err, errGivenUp), errors.Is(err, errDataIsReadable):
+		// Neither recurs, and a node that was given up would answer during a delay.
+		logger.Error("the node stops", "error", err)
+		return ErrRestart
 	case errors.Is(err, discovery.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):
 		return err
 	case errors.Is(err, replica.ErrStaleDisk), errors.Is(err, replica.ErrCorrupt), errors.Is(err, safefile.ErrCorrupt):
@@ -161,8 +165,6 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		if retireErr := n.directory.retireIdentity(err); retireErr != nil {
 			logger.Error("could not retire the node's identity", "error", retireErr)
 			time.Sleep(restartDelay)
-		} else {
-			n.removeRunDirectory()
 		}
 		return ErrRestart
 	case hasStarted, errors.Is(err, syscall.ENOSPC) && !errors.Is(err, context.Canceled):

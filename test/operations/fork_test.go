@@ -77,3 +77,18 @@ func TestCopyOfASingleNodeServesOnlyAfterAFork(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, body)
 	require.Len(t, staging.readVersions("a", 10), 10)
 }
+
+func TestRepeatedForkReportsThatItsOnlyVoterWaits(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	c.Kill()
+	copied := newCopiedNode(t, c.nodes[0])
+	startNodes(t, copied)
+	fork := []string{"fork", "--without", "n2,n3", "--endpoints", copied.GRPCAddress}
+	requireSuccess(t, fork...)
+	copied.Kill()
+	rebootNodes(t, copied)
+	requireFailure(t, "run `lagbound recover --accept-data-loss`", fork...)
+	c.recoverWithout(copied)
+	require.Len(t, c.connectTo(copied).readVersions("a", 10), 10)
+}

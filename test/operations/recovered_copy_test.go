@@ -117,9 +117,19 @@ func TestResumeUndoesTheStopForARecoveredCopy(t *testing.T) {
 		require.NoError(t, node.Signal(syscall.SIGCONT))
 	}
 	c.requireStopped(originals...)
-	requireSuccess(t, "resume", "--without", c.nodes[0].Name, "--endpoints", originals[0].GRPCAddress)
+	resume := []string{"resume", "--without", c.nodes[0].Name, "--endpoints", originals[0].GRPCAddress}
+	requireFailure(t, "stop the copy", resume...)
+	copied.Kill()
+	requireSuccess(t, resume...)
 	require.Len(t, c.readVersions("b", 10), 10)
 	c.putRecords("c", 10)
+
+	// A resume does not show that the recovery was a mistake, so the next contact stops them again.
+	waitUntilNodesAreReady(t, originals...)
+	startNodes(t, copied)
+	for _, node := range originals {
+		c.waitUntilNotReady(node, "run `lagbound reset`")
+	}
 }
 
 func TestEmptiedOriginalPrefersItsClusterToARecoveredCopy(t *testing.T) {

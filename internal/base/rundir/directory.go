@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,17 +32,30 @@ type Config struct {
 	Root                string
 	NodeID              uint64
 	PeerAddress, BootID string
+	// OnWriteError, which may be nil, is called when a failed write has removed the stamp. It must not block.
+	OnWriteError func(error)
+}
+
+func (c Config) getPath() string {
+	digest := sha256.Sum256([]byte(c.BootID + " " + c.PeerAddress))
+	return c.FS.PathJoin(c.Root, fmt.Sprintf("%016x-%x", c.NodeID, digest[:8]))
 }
 
 // Directory is the locked subdirectory of one node. It is safe for concurrent use.
 type Directory struct {
-	fs   vfs.FS
-	path string
-	lock io.Closer
+	fs           vfs.FS
+	path         string
+	lock         io.Closer
+	onWriteError func(error)
+	// lacksStamp means that the last write has failed.
+	lacksStamp atomic.Bool
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// stampFile is nil after a failed write.
 	stampFile vfs.File
 	verdict   Verdict
+	// initial is the stamp that BeginEpoch has found Mismatched.
+	initial lineage.Stamp
 	// latest is the last argument of RecordSync.
 	latest lineage.Stamp
 	// isTracking means that RecordSync writes stampFile.
@@ -55,8 +69,7 @@ func GetDefaultRoot() string {
 
 // Open creates the node's subdirectory if it is absent, and locks it.
 func Open(config Config) (*Directory, error) {
-	digest := sha256.Sum256([]byte(config.BootID + " " + config.PeerAddress))
-	d := &Directory{fs: config.FS, path: config.FS.PathJoin(config.Root, fmt.Sprintf("%016x-%x", config.NodeID, digest[:8]))}
+	d := &Directory{fs: config.FS, path: config.getPath(), onWriteError: config.OnWriteError}
 	err := d.fs.MkdirAll(d.path, 0o700)
 	if err != nil {
 		return nil, err
@@ -87,7 +100,7 @@ func (d *Directory) checkOwner() error {
 
 // HasRunBefore reports whether the node has written a stamp at its address since the last reboot.
 func (d *Directory) HasRunBefore() bool {
-	info, err := d.stampFile.Stat()
+	info, err := d.fs.Stat(d.getPath(stampName))
 	return err == nil && info.Size() > 0
 }
 
@@ -110,9 +123,21 @@ func (d *Directory) HasFact(name string) (bool, error) {
 }
 
 // Remove deletes the subdirectory of a node ID that will not run again.
-func (d *Directory) Remove() error { return d.fs.RemoveAll(d.path) }
+func Remove(config Config) error { return config.FS.RemoveAll(config.getPath()) }
 
 // Close releases the lock. It must follow the last RecordSync.
-func (d *Directory) Close() error { return errors.Join(d.stampFile.Close(), d.lock.Close()) }
+func (d *Directory) Close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return errors.Join(d.closeStampFile(), d.lock.Close())
+}
+
+func (d *Directory) closeStampFile() error {
+	file := d.stampFile
+	if d.stampFile = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
 
 func (d *Directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }

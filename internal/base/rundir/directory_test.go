@@ -1,12 +1,15 @@
 package rundir
 
 import (
+	"math/rand/v2"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/lagbound/lagbound/internal/base/lineage"
 )
 
@@ -109,11 +112,41 @@ func TestSecondProcessIsRefusedAndRemovalLeavesNothing(t *testing.T) {
 	runProcess(t, config, synced, func(d *Directory) error {
 		_, err := Open(config)
 		require.ErrorContains(t, err, "in use by another process")
-		return d.Remove()
+		return Remove(config)
 	})
 	entries, err := os.ReadDir(config.Root)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// H535
+func TestFailedWritesStopNoNodeAndLeaveNoOutdatedStamp(t *testing.T) {
+	for seed := range uint64(50) {
+		random, isFull, errorCount := rand.New(rand.NewPCG(seed, 0)), false, 0
+		config := Config{Root: "/run", NodeID: 7, OnWriteError: func(error) { errorCount++ }}
+		config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFull && operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		last, expectedErrorCount := synced, 0
+		runProcess(t, config, previousEpoch, recordSync(last), (*Directory).StartTracking, func(d *Directory) error {
+			for range 1 + random.IntN(8) {
+				wasFull := isFull
+				if isFull = random.IntN(2) == 0; isFull && !wasFull {
+					expectedErrorCount++
+				}
+				last.Counter++
+				require.NoError(t, d.RecordSync(last))
+				require.Equal(t, isFull, d.LacksStamp())
+			}
+			return nil
+		})
+		require.Equal(t, expectedErrorCount, errorCount)
+		require.NotEqual(t, Matching, runProcess(t, config, lineage.Stamp{Epoch: last.Epoch, Counter: last.Counter - 1}))
+		require.Equal(t, !isFull, runProcess(t, config, last) == Matching, "seed %d", seed)
+	}
 }
 
 // TMPDIR selects the file system.

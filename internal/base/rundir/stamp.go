@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lagbound/lagbound/internal/base/lineage"
 )
 
@@ -50,7 +52,7 @@ func (d *Directory) BeginEpoch(last, next lineage.Stamp) error {
 	case slots == stampSlots{}:
 		d.verdict = Revoked
 	case !slices.ContainsFunc(slots[:], isMatch):
-		d.verdict = Mismatched
+		d.verdict, d.initial = Mismatched, slots[0]
 	default:
 		d.verdict, d.isTracking = Matching, true
 		// A kill may leave the log with either epoch.
@@ -65,6 +67,17 @@ func (d *Directory) GetVerdict() Verdict {
 	defer d.mutex.Unlock()
 	return d.verdict
 }
+
+// GetInitialStamp returns the stamp for which the verdict is Mismatched, and otherwise zero.
+// A log that does not contain it has been rolled back.
+func (d *Directory) GetInitialStamp() lineage.Stamp {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.initial
+}
+
+// LacksStamp reports whether the last write has failed, so that the next start would count as a reboot.
+func (d *Directory) LacksStamp() bool { return d.lacksStamp.Load() }
 
 // RecordSync must follow each sync of the log, and precede every message that depends on it.
 // It writes stamp only after the verdict Matching, or after StartTracking.
@@ -96,14 +109,37 @@ func (d *Directory) RevokeStamp() error {
 	return d.writeSlots(stampSlots{})
 }
 
-// writeSlots needs no sync, because the file counts only until a reboot. A kill does not tear a write within one page.
+// writeSlots removes a stamp that it cannot update, because an absent stamp confirms nothing. It
+// fails only if it can do neither. The next call tries again.
 func (d *Directory) writeSlots(slots stampSlots) error {
+	err := d.writeStampFile(slots)
+	hadStamp := !d.lacksStamp.Swap(err != nil)
+	if err == nil {
+		return nil
+	}
+	_ = d.closeStampFile() // Its content no longer counts.
+	if removeError := d.fs.RemoveAll(d.getPath(stampName)); removeError != nil {
+		return fmt.Errorf("write the local stamp in %s: %w", d.path, errors.Join(err, removeError))
+	}
+	if hadStamp && d.onWriteError != nil {
+		d.onWriteError(err)
+	}
+	return nil
+}
+
+// writeStampFile needs no sync, because the file counts only until a reboot. A kill does not tear a write within one page.
+func (d *Directory) writeStampFile(slots stampSlots) (err error) {
+	if d.stampFile == nil {
+		file, err := d.fs.OpenReadWrite(d.getPath(stampName), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		d.stampFile = file
+	}
 	content := make([]byte, 0, stampFileBytes)
 	for _, slot := range slots {
 		content = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(content, slot.Epoch), slot.Counter)
 	}
-	if _, err := d.stampFile.WriteAt(content, 0); err != nil {
-		return fmt.Errorf("write the local stamp in %s: %w", d.path, err)
-	}
-	return nil
+	_, err = d.stampFile.WriteAt(content, 0)
+	return err
 }

@@ -53,7 +53,7 @@ func TestErrorsAtDifferentOffsetsOfOneReadAreNoDamage(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.Write(slices.Clone(expected))
 		require.NoError(t, err)
-		file, err = NewDamageReportingFS(base, "/").(*damageReportingFS).wrapFile(&unreliableFile{File: file}, nil)
+		file, err = NewDamageReportingFS(base, "/").(*damageReportingFS).wrapFile("file", &unreliableFile{File: file}, nil)
 		require.NoError(t, err)
 		actual := make([]byte, len(expected))
 		count, err := file.ReadAt(actual, 0)

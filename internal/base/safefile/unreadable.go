@@ -22,7 +22,16 @@ const (
 	probeBytes      = 16 << 10
 )
 
-// NewDamageReportingFS returns a file system whose reads match ErrCorrupt if they keep failing with
+// UnreadableError is the ErrCorrupt of a file or directory whose reads keep failing.
+type UnreadableError struct {
+	Path string
+	Err  error
+}
+
+func (e *UnreadableError) Error() string   { return fmt.Sprintf("%v: %v", ErrCorrupt, e.Err) }
+func (e *UnreadableError) Unwrap() []error { return []error{ErrCorrupt, e.Err} }
+
+// NewDamageReportingFS returns a file system whose reads give an UnreadableError if they keep failing with
 // EIO, which is how a drive reports a damaged sector. A volume that is unavailable also fails with
 // EIO, but is intact. So a failure counts only if a file in probeDirectory could just be written and read,
 // or, on a full disk, if the file of an earlier probe could just be read.
@@ -84,14 +93,14 @@ func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func readWithRetries[T any](f *damageReportingFS, read func() (T, error)) (T, error) {
+func readWithRetries[T any](f *damageReportingFS, path string, read func() (T, error)) (T, error) {
 	for retryCount := 0; ; retryCount++ {
 		result, err := read()
 		if err == nil || !errors.Is(err, syscall.EIO) {
 			return result, err
 		}
 		if retryCount == readRetryCount {
-			return result, fmt.Errorf("%w: %w", ErrCorrupt, err)
+			return result, &UnreadableError{Path: path, Err: err}
 		}
 		time.Sleep(readRetryDelay)
 		if !f.isVolumeAvailable() {
@@ -100,45 +109,49 @@ func readWithRetries[T any](f *damageReportingFS, read func() (T, error)) (T, er
 	}
 }
 
-func (f *damageReportingFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+func (f *damageReportingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &damageReportingFile{file, f}, nil
+	return &damageReportingFile{file, f, name}, nil
 }
 
 func (f *damageReportingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(readWithRetries(f, func() (vfs.File, error) { return f.FS.Open(name, options...) }))
+	file, err := readWithRetries(f, name, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	return f.wrapFile(name, file, err)
 }
 
 func (f *damageReportingFS) List(directory string) ([]string, error) {
-	return readWithRetries(f, func() ([]string, error) { return f.FS.List(directory) })
+	return readWithRetries(f, directory, func() ([]string, error) { return f.FS.List(directory) })
 }
 
 func (f *damageReportingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.Create(name, category))
+	file, err := f.FS.Create(name, category)
+	return f.wrapFile(name, file, err)
 }
 
 func (f *damageReportingFS) OpenReadWrite(
 	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
 ) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return f.wrapFile(name, file, err)
 }
 
 type damageReportingFile struct {
 	vfs.File
-	fs *damageReportingFS
+	fs   *damageReportingFS
+	path string
 }
 
 // Read relies on read(2), which does not advance the offset if it fails.
 func (f *damageReportingFile) Read(data []byte) (int, error) {
-	return readWithRetries(f.fs, func() (int, error) { return f.File.Read(data) })
+	return readWithRetries(f.fs, f.path, func() (int, error) { return f.File.Read(data) })
 }
 
 // ReadAt counts the failures of each offset separately, or a large read would add up those of all its pages.
 func (f *damageReportingFile) ReadAt(data []byte, offset int64) (byteCount int, err error) {
 	for {
-		count, err := readWithRetries(f.fs, func() (int, error) {
+		count, err := readWithRetries(f.fs, f.path, func() (int, error) {
 			count, err := f.File.ReadAt(data[byteCount:], offset+int64(byteCount))
 			if count > 0 && errors.Is(err, syscall.EIO) {
 				return count, nil

@@ -16,15 +16,22 @@ type copyMetadata struct{ manager *Manager }
 // GetCopyMetadata returns what the host needs to check a copied data directory. Use it only after Start.
 func (m *Manager) GetCopyMetadata() host.CopyMetadata { return copyMetadata{m} }
 
+// ListMembers includes each vacancy, for the replacement that an older disk would not know. A process
+// that has itself entered the incarnation has no such disk.
 func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int) {
-	if state := c.manager.GetState(); state != nil {
+	switch state := c.manager.GetState(); {
+	case state == nil:
+		return nil, 0
+	case c.manager.incarnation.Load().isEnteredByProcess:
+		return metadata.ListNodeIDs(state.ListNonVacantNodes()), state.ReplicaCount
+	default:
 		return metadata.ListNodeIDs(state.Nodes), state.ReplicaCount
 	}
-	return nil, 0
 }
 
 // ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
+	c.manager.discoverer.CheckIdleMembers(ctx)
 	responses := c.manager.PollNodes(ctx, nodes, false)
 	state := c.manager.GetState()
 	if state == nil || c.manager.applyTargets(state) != nil {

@@ -45,13 +45,11 @@ func TestEmptiedNodeJoinsItsFormerMembersOnlyInTheirIncarnation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 3).initialize()
 		emptied := c.nodes[2]
-		retired := emptied.GetState().Clone()
 		c.crashAll()
 		require.NoError(t, c.copyNodes(1).start().nodes[0].Fork(c.newContext(), []string{"n2", "n3"}))
+		emptied.setDataAside()
 		// The fork has taken the address of a member.
-		retired.Nodes[0].PeerAddress = "n1:2"
-		emptied.wipe()
-		emptied.join, emptied.retiredState = []string{"removed:1"}, retired
+		emptied.join, emptied.former.MemberAddresses[0] = []string{"removed:1"}, "n1:2"
 		emptied.start()
 		c.requireUndisturbed()
 		require.Nil(t, emptied.GetState())

@@ -38,8 +38,7 @@ type fakeData struct {
 	// frozenReport, if set, is the result of GetReport.
 	frozenReport atomic.Pointer[peerpb.NodeReport]
 
-	buildVersion          uint32
-	postponesFinalization bool
+	buildVersion uint32
 }
 
 // fakeContent is a shard's durable state, and its snapshot.
@@ -182,7 +181,7 @@ func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb
 		return report, nil
 	}
 	report := &peerpb.NodeReport{
-		BuildVersion: d.buildVersion, PostponesFinalization: d.postponesFinalization, RecordCapacity: fakeRecordCapacity,
+		BuildVersion: d.buildVersion, RecordCapacity: fakeRecordCapacity,
 	}
 	for _, content := range d.listContents() {
 		if group := d.host.GetGroup(membership.GroupID(content.ID)); group != nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile/crashtest"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -54,12 +56,14 @@ type testCluster struct {
 }
 
 type testNode struct {
-	cluster      *testCluster
-	self         metadata.Node
-	join         []string
-	movedFrom    string
-	retiredState *metadata.State
-	fs           *vfs.MemFS
+	cluster *testCluster
+	self    metadata.Node
+	join    []string
+	// listenAddress, if set, replaces the peer address as the one that leads to the node.
+	listenAddress string
+	movedFrom     string
+	former        *metadata.FormerMembership
+	fs            *vfs.MemFS
 
 	postponesFinalization bool
 	// requiresCurrentRelease is set by the first step of a finalization, unless that fails with preparationError.
@@ -204,6 +208,13 @@ func (n *testNode) wipe() {
 	n.fs, n.self.ID = vfs.NewCrashableMem(), transport.NodeID(rand.Uint64()|1)
 }
 
+// setDataAside is wipe for a node that does so by itself.
+func (n *testNode) setDataAside() {
+	n.former = ReadFormerMembership(n.fs, "/cluster", n.self.ID)
+	n.former.MovedFrom = n.movedFrom
+	n.wipe()
+}
+
 func (n *testNode) start() *testNode {
 	t := n.cluster.t
 	listener := bufconn.Listen(connectionBufferBytes)
@@ -224,7 +235,7 @@ func (n *testNode) start() *testNode {
 		},
 	})
 	data, failures := &fakeData{fs: n.fs, shards: map[uint64]*fakeShard{}}, make(chan error, 2)
-	data.buildVersion, data.postponesFinalization = uint32(n.self.BuildVersion), n.postponesFinalization
+	data.buildVersion = uint32(n.self.BuildVersion)
 	peers.RegisterService(&peerpb.Data_ServiceDesc, data)
 	peers.RegisterService(&peerpb.Backfill_ServiceDesc, fakeBackfill{})
 	var deliveredVersion atomic.Uint64
@@ -247,12 +258,16 @@ func (n *testNode) start() *testNode {
 			n.requiresCurrentRelease.Store(true)
 			return nil
 		},
-		MovedFrom: n.movedFrom, RetiredState: n.retiredState, OnSuccessor: n.successorID.Store,
+		PostponesFinalization: n.postponesFinalization, MovedFrom: n.movedFrom, Former: n.former,
+		OnSuccessor: func(peer identity.Identity) { n.successorID.Store(peer.Incarnation.ID) },
 	})
 	require.NoError(t, err)
 	data.host, err = host.Open(host.Config{
 		FS: crashtest.FS{MemFS: n.fs}, Directory: "/raft", Transport: peers, Logger: logger,
 		Budget: memory.NewBudget("raft", 16<<20), OnFailure: func(err error) { failures <- err },
+		IsKnownNode: func(id transport.NodeID) bool {
+			return manager.GetState() == nil || manager.GetState().AcceptsWitness(id)
+		},
 		StageSnapshot: func(
 			group membership.GroupID, state membership.AppliedState, stream io.Reader,
 		) (host.StagedSnapshot, error) {
@@ -268,7 +283,7 @@ func (n *testNode) start() *testNode {
 	data.host.Start()
 	var server sync.WaitGroup
 	server.Go(func() { assert.NoError(t, peers.Serve()) })
-	address := n.self.PeerAddress
+	address := cmp.Or(n.listenAddress, n.self.PeerAddress)
 	n.cluster.listeners.Store(address, listener)
 	n.Manager, n.data, n.failures = manager, data, failures
 	n.stop = func() {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -30,9 +31,11 @@ type localIncarnation struct {
 	transition identity.Transition
 	// isEnteredByProcess means that this process has stored transition.
 	isEnteredByProcess bool
-	// detachedID, if not 0, isolates a node whose peer address is not recordedAddress.
+	// detachedID, if not 0, isolates a node whose peer address is not recordedAddress, or that isUndone.
 	detachedID      uint64
 	recordedAddress string
+	// isUndone means that the cluster was rolled back without this node.
+	isUndone bool
 }
 
 func readTransition(fileSystem vfs.FS, directory string) (transition identity.Transition, err error) {
@@ -54,6 +57,24 @@ func ReadRecordedAddress(fileSystem vfs.FS, directory string, id transport.NodeI
 	}
 	transition, err := readTransition(fileSystem, directory)
 	return state.GetRecordedAddress(id, transition), err
+}
+
+// ReadFormerMembership describes the node id in a Config.Directory that it has set aside.
+// It returns nil if that has no readable state.
+func ReadFormerMembership(fileSystem vfs.FS, directory string, id transport.NodeID) *metadata.FormerMembership {
+	state, _ := ReadStoredState(fileSystem, directory)
+	transition, err := readTransition(fileSystem, directory)
+	if state == nil || err != nil {
+		return nil
+	}
+	former := &metadata.FormerMembership{
+		NodeID: id, IncarnationID: cmp.Or(transition.ID, state.GetIncarnation().ID),
+		RecordedAddress: state.GetRecordedAddress(id, transition), MemberAddresses: state.ListPeerAddresses(),
+	}
+	if state.IsPending(transition) {
+		former.MemberAddresses = slices.Sorted(maps.Values(transition.PeerAddresses))
+	}
+	return former
 }
 
 // loadIncarnation precedes the first use of the stored state, which may be nil.
@@ -97,10 +118,11 @@ func (m *Manager) GetIdentity() identity.Identity {
 }
 
 // GetPublicIDs returns the value of lagboundv1.ClusterHeader, and its values
-// from before each recovery. id is "" if this node is in no cluster, or is detached.
+// from before each recovery. id is "" if this node is in no cluster, or is detached. It is also ""
+// during a fork, because the repeat of an interrupted one may choose another incarnation, which no client would follow.
 func (m *Manager) GetPublicIDs() (id string, predecessorIDs []string) {
-	state := m.GetState()
-	if state == nil || m.isDetached() {
+	state, transition := m.GetState(), m.incarnation.Load().transition
+	if state == nil || m.isDetached() || state.IsPending(transition) && transition.IsFork() {
 		return "", nil
 	}
 	formatID := func(incarnationID uint64) string { return fmt.Sprintf("%016x-%016x", state.ClusterID, incarnationID) }
@@ -113,10 +135,15 @@ func (m *Manager) GetPublicIDs() (id string, predecessorIDs []string) {
 
 func (m *Manager) isDetached() bool { return m.incarnation.Load().detachedID != 0 }
 
-// CheckAttached returns an error while this node waits at a peer address that is neither recorded nor declared.
+// CheckAttached returns an error while this node waits at a peer address that is neither recorded nor declared,
+// or has metadata that the cluster has undone.
 func (m *Manager) CheckAttached() error {
 	if !m.isDetached() {
 		return nil
+	}
+	if m.incarnation.Load().isUndone {
+		return apierror.New(apierror.Unavailable, "the cluster was rolled back without node %s, whose data is from after that state; %s",
+			m.config.Self.Name, metadata.ResetAdvice)
 	}
 	return apierror.New(apierror.Unavailable,
 		"node %s waits at the unrecorded peer address %s: if it has moved, restart it with `--moved-from %s`; "+
@@ -152,6 +179,9 @@ func (m *Manager) EnterIncarnation(_ context.Context, previousID uint64, transit
 		"incarnation_id", fmt.Sprintf("%016x", transition.ID), "is_fork", transition.IsFork())
 	err = m.host.BanNodes(transition.LostNodes)
 	failpoint.Reach("recover/after-ban")
+	if err == nil && m.config.OnIncarnation != nil {
+		err = m.config.OnIncarnation()
+	}
 	return err
 }
 

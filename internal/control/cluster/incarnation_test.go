@@ -14,6 +14,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -324,5 +325,26 @@ func TestForkResumesAfterACrashAtAnyFileOperation(t *testing.T) {
 			require.True(t, staging.waitUntilSettled().GetIncarnation().IsFork())
 			staging.crashAll()
 		}
+	})
+}
+
+func TestUnfinishedForkHasNoPublicID(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		c.crashAll()
+		copied := c.copyNodes(2).start().nodes[0]
+		self := copied.GetIdentity()
+		transition := identity.Fork.PlanTransition([]identity.Identity{self}, nil, 7)
+		require.NoError(t, copied.EnterIncarnation(c.newContext(), self.Incarnation.ID, transition))
+		id, _ := copied.GetPublicIDs()
+		require.Empty(t, id, "a client would keep it, and the repeat chooses another")
+
+		require.NoError(t, copied.Fork(c.newContext(), []string{"n3"}))
+		id, _ = copied.GetPublicIDs()
+		require.NotEmpty(t, id)
+		// A copy whose confirmation outlasts the command must not wait for the vacancy of n3.
+		witnesses, _ := copied.GetCopyMetadata().ListMembers()
+		require.ElementsMatch(t, []transport.NodeID{c.nodes[0].self.ID, c.nodes[1].self.ID}, witnesses)
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
+	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/control/cluster/recovery"
 	"github.com/lagbound/lagbound/internal/replication/host"
@@ -58,9 +59,9 @@ type Config struct {
 	Join []string
 	// MovedFrom declares that this node has left the given peer address for that of Self.
 	MovedFrom string
-	// RetiredState, if not nil, is from the data that this node has set aside by itself. The members
-	// in it extend Join for as long as they are in its incarnation.
-	RetiredState *metadata.State
+	// Former, if not nil, is from the data that this node has set aside by itself, and restricts its join.
+	// The members in it extend Join for as long as they are in its incarnation.
+	Former *metadata.FormerMembership
 	// LookupHost resolves the names in Join. If it is nil, each name is one node.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
@@ -81,10 +82,16 @@ type Config struct {
 	// OnFailure is called at most once, and must not wait for Close. The error
 	// matches ErrRetired, ErrDecommissioned or ErrJoinRefused. Any other error is an I/O error or a callback's.
 	OnFailure func(error)
+	// PostponesFinalization keeps the cluster from finalizing an upgrade by itself, also after this node has left.
+	PostponesFinalization bool
 	// RequireCurrentRelease durably makes the previous release refuse this node's data directory.
 	RequireCurrentRelease func() error
 	// OnSuccessor is called at each contact with an incarnation that has given this node up. It must not wait for Close.
-	OnSuccessor func(incarnationID uint64)
+	OnSuccessor func(peer identity.Identity)
+	// SuccessorAddresses are those at which an earlier process has had such a contact.
+	SuccessorAddresses []string
+	// OnIncarnation, which may be nil, is called once a recovery or a fork has stored its incarnation on this node.
+	OnIncarnation func() error
 	// SavedResults may be nil.
 	SavedResults discovery.SavedResults
 	// ReplaceAfter is how long a node stays down before its replicas are
@@ -109,6 +116,7 @@ type Manager struct {
 	// registerChanged wakes runRegisterLoop.
 	registerChanged chan struct{}
 	publisher       publisher
+	postponements   postponements
 	// incarnation changes only under localCopy.mutex.
 	incarnation atomic.Pointer[localIncarnation]
 	discoverer  *discovery.Discoverer
@@ -146,14 +154,15 @@ func Open(config Config) (*Manager, error) {
 	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
 	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
 	m.adoptionToken = make(chan struct{}, 1)
-	if err := errors.Join(m.loadLocalCopy(), m.loadRegister()); err != nil {
+	if err := errors.Join(m.loadLocalCopy(), m.loadRegister(), m.loadPostponements()); err != nil {
 		return nil, err
 	}
 	m.lifetime, m.cancel = context.WithCancel(context.Background())
 	m.discoverer = discovery.New(m.lifetime, m, discovery.Config{
-		Self: config.Self, Join: config.Join, RetiredState: config.RetiredState, LookupHost: config.LookupHost,
+		Self: config.Self, Join: config.Join, Former: config.Former, LookupHost: config.LookupHost,
 		Transport: config.Transport, Logger: config.Logger, PollInterval: config.PollInterval,
-		OnSuccessor: config.OnSuccessor, SavedResults: config.SavedResults, Fail: m.fail,
+		OnSuccessor: config.OnSuccessor, SuccessorAddresses: config.SuccessorAddresses,
+		SavedResults: config.SavedResults, Fail: m.fail,
 	})
 	m.recoverer = recovery.New(m, recovery.Config{
 		Self: config.Self, Transport: config.Transport, Discoverer: m.discoverer, Logger: config.Logger,
@@ -184,7 +193,7 @@ func (m *Manager) Start(host *host.Host) error {
 	m.isStarted.Store(true)
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.discoverer.Run, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
-		m.runReservationLoop, m.runFinalizationLoop, m.runAnnouncedSchemaLoop,
+		m.runReservationLoop, m.runFinalizationLoop, m.runAnnouncedSchemaLoop, m.runPostponementLoop, m.runHistoryCheckLoop,
 	} {
 		m.loops.Go(loop)
 	}

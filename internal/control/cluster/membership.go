@@ -45,6 +45,10 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		}
 		return nil, err
 	}
+	former := metadata.NewFormerMembership(request.Former)
+	if err := m.checkRejoin(ctx, state, node, former); err != nil {
+		return nil, err
+	}
 	var deadID transport.NodeID
 	var downIDs []transport.NodeID
 	if namesake := state.FindNodeByName(node.Name); namesake != nil && namesake.ID != node.ID && !state.HasDeparted(node.ID) {
@@ -54,11 +58,32 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		}
 		deadID, downIDs = namesake.ID, state.ListUnavailablePeers(namesake.ID, m.CollectReports(ctx))
 	}
-	admit := func(state *metadata.State) error { return state.AdmitNode(node, deadID, downIDs) }
+	admit := func(state *metadata.State) error {
+		if err := state.CheckRejoin(node, former); err != nil {
+			return err
+		}
+		return state.AdmitNode(node, deadID, downIDs)
+	}
 	if _, err := m.Update(ctx, admit); err != nil {
 		return nil, err
 	}
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().Data}, nil
+}
+
+// checkRejoin is State.CheckRejoin, and also refuses a machine that advertises a name which now leads to its replacement.
+func (m *Manager) checkRejoin(
+	ctx context.Context, state *metadata.State, node metadata.Node, former *metadata.FormerMembership,
+) error {
+	if err := state.CheckRejoin(node, former); err != nil || former == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeCount*callTimeout)
+	defer cancel()
+	if m.config.Transport.ProbeAddress(ctx, node.ID, node.PeerAddress) != transport.Running {
+		return apierror.New(apierror.Unavailable, "the peer address %s does not lead from %s to this process of node %s",
+			node.PeerAddress, m.config.Self.Name, node.Name)
+	}
+	return nil
 }
 
 // probeNamesake reports whether namesake, which joiner would replace, answers.

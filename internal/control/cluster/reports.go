@@ -74,7 +74,9 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 		warnings = append(warnings, fmt.Sprintf(
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
-	for _, warning := range []string{m.DescribeUnfinishedCommand(state), m.discoverer.DescribeSuccessor()} {
+	for _, warning := range []string{
+		m.DescribeUnfinishedCommand(state), m.discoverer.DescribeSuccessor(), m.discoverer.DescribeNewerNode(),
+	} {
 		if warning != "" {
 			warnings = append(warnings, warning)
 		}
@@ -128,6 +130,10 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 			"node %s has more records than its index has memory for, which is about %d: "+
 				"delete records by id, or raise --memory-limit", name, report.EstimateCapacity(report)))
 	}
+	if report.GetLacksLocalStamp() {
+		warnings = append(warnings, fmt.Sprintf(
+			"node %s cannot write to its --run-dir, so a restart counts as a reboot; free space there", name))
+	}
 	if report.GetDiskFull() {
 		warnings = append(warnings, fmt.Sprintf("node %s has too little free disk for anything but deletes", name))
 	}
@@ -138,7 +144,7 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 func (m *Manager) PollNodes(
 	ctx context.Context, ids []transport.NodeID, asLeader bool,
 ) map[transport.NodeID]*peerpb.PollResponse {
-	request := &peerpb.PollRequest{}
+	request := &peerpb.PollRequest{PostponingNodes: m.listPostponingNodes()}
 	if asLeader {
 		request.Leader = uint64(m.config.Self.ID)
 	}
@@ -159,6 +165,9 @@ func (m *Manager) PollNodes(
 	if err != nil {
 		m.config.Logger.Debug("a node did not answer a poll", "error", err)
 	}
+	for _, response := range responses {
+		m.postponements.add(response.GetReport().GetPostponingNodes())
+	}
 	return responses
 }
 
@@ -177,6 +186,8 @@ func (m *Manager) servePoll(ctx context.Context, request *peerpb.PollRequest) (r
 	if response.Report, err = m.config.LocalData.GetReport(ctx, &peerpb.GetReportRequest{}); err != nil {
 		return nil, err
 	}
+	m.postponements.add(request.PostponingNodes)
+	response.Report.PostponesFinalization, response.Report.PostponingNodes = m.config.PostponesFinalization, m.listPostponingNodes()
 	return response, nil
 }
 

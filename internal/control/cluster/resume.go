@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -34,14 +35,22 @@ func (m *Manager) Resume(ctx context.Context, request *lagboundv1.ResumeRequest)
 			return client.WaiveWitnesses(ctx, &peerpb.WaiveWitnessesRequest{Nodes: transport.ConvertIDs[uint64](absent)})
 		})
 	response := &lagboundv1.ResumeResponse{}
+	var refusals []string
 	for _, id := range recipients {
-		if name := state.FindNode(id).Name; responses[id] == nil {
+		switch name := state.FindNode(id).Name; {
+		case responses[id] == nil:
 			response.UnreachableNodes = append(response.UnreachableNodes, name)
-		} else if responses[id].WasWaiting {
+		case responses[id].Refusal != "":
+			refusals = append(refusals, "node "+name+" "+responses[id].Refusal)
+		case responses[id].WasWaiting:
 			response.ResumedNodes = append(response.ResumedNodes, name)
 		}
 	}
 	slices.Sort(response.ResumedNodes)
 	slices.Sort(response.UnreachableNodes)
+	if len(refusals) > 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "%d of the waiting nodes refused to resume, and %d resumed: %s",
+			len(refusals), len(response.ResumedNodes), slices.Min(refusals))
+	}
 	return response, nil
 }

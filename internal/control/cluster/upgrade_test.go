@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 func startClusterOfVersion(t *testing.T, buildVersion version.Version) *testCluster {
@@ -118,4 +120,62 @@ func TestPreviousReleaseIsAllowedOnlyBetweenTwoUpgrades(t *testing.T) {
 	require.True(t, state.AllowsPreviousRelease())
 	state.ClusterVersion = version.Current
 	require.False(t, state.AllowsPreviousRelease())
+}
+
+// R426. The leader may run the previous release for as long as the postponing node lives.
+func TestPostponementOutlastsItsNode(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			random, c := rand.New(rand.NewPCG(seed, 0)), newTestCluster(t, 4)
+			for _, node := range c.nodes {
+				node.self.BuildVersion, node.join = version.Previous, []string{"n1:1", "n2:1"}
+			}
+			c.initialize()
+			postponing, others := c.nodes[3], c.nodes[:3]
+			postponing.postponesFinalization = true
+			postponing.restartWithBuild(version.Current)
+			for _, node := range others[:1+random.IntN(3)] {
+				node.restartWithBuild(version.Current)
+			}
+			c.requireRollbackPossible()
+			postponing.crash()
+			if seed%2 == 0 {
+				require.NoError(t, others[0].Decommission(c.newContext(), "n4"))
+			} else {
+				postponing.wipe()
+				postponing.postponesFinalization = false
+				postponing.start()
+				c.waitUntilSettled()
+			}
+			for _, node := range others {
+				node.crash()
+				node.self.BuildVersion = version.Current
+			}
+			for _, node := range others {
+				node.start()
+			}
+			c.requireRollbackPossible()
+			upgrade := others[1].GetState().DescribePendingUpgrade(others[1].CollectReports(c.newContext()))
+			require.Equal(t, []string{"n4"}, upgrade.PostponingNodes)
+			require.NoError(t, others[2].FinalizeUpgrade(c.newContext()))
+			c.waitUntilFinalized()
+		})
+	}
+}
+
+func TestNodeWithdrawsItsOwnPostponement(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfVersion(t, version.Previous)
+		c.nodes[1].postponesFinalization = true
+		for _, node := range c.nodes {
+			node.restartWithBuild(version.Current)
+		}
+		c.requireRollbackPossible()
+		c.nodes[1].postponesFinalization = false
+		c.nodes[1].restartWithBuild(version.Current)
+		c.waitUntilFinalized()
+	})
 }

@@ -48,6 +48,9 @@ type Config struct {
 	IsDiskLow func() bool
 	// LocalStamp is wal.Config.LocalStamp.
 	LocalStamp wal.LocalStamp
+	// IsKnownNode, if not nil, is false for a node that the metadata does not list. If such a node shares no group with
+	// this one, and remembers a stamp that the log lacks, the host ignores it instead of failing. It must not block.
+	IsKnownNode func(transport.NodeID) bool
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

@@ -35,6 +35,10 @@ type ConfirmationConfig struct {
 	Metadata CopyMetadata
 	// RequiresAllVoters keeps a majority from confirming a replica without the remaining voters.
 	RequiresAllVoters bool
+	// ListExtraWitnesses, which may be nil, returns nodes that every replica awaits besides its voters. It must not block.
+	ListExtraWitnesses func() []transport.NodeID
+	// CheckWaiver, which may be nil, can refuse a peer's call of WaiveWitnesses.
+	CheckWaiver func(context.Context) error
 	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
 	TrustsDisk bool
 	// OnConfirmed is called once every replica has durably reached its vote floor. Its error stops the host.
@@ -166,8 +170,9 @@ func (h *Host) listAbsentReplicas() (votersByGroup [][]transport.NodeID) {
 	return votersByGroup
 }
 
+// listVotersOfAbsentReplicas includes the extra witnesses, so that a node without replicas awaits them too.
 func (h *Host) listVotersOfAbsentReplicas() []transport.NodeID {
-	return slices.DeleteFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf)
+	return append(slices.DeleteFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf), h.listExtraWitnesses()...)
 }
 
 func (h *Host) isSelf(node transport.NodeID) bool { return node == h.config.Transport.NodeID() }

@@ -46,10 +46,22 @@ func (g *Group) IsUnconfirmedCopy() bool {
 func (g *Group) listWitnesses() (witnesses []transport.NodeID, requiresRecovery bool) {
 	config := &g.host.confirmation.config
 	clusterNodes, replicaCount := config.Metadata.ListMembers()
+	extraWitnesses := g.host.listExtraWitnesses()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	witnesses, isSoleSurvivor := g.replica.ListWitnesses(clusterNodes, replicaCount, g.host.IsBanned)
+	if !g.replica.IsConfirmed() {
+		witnesses = append(witnesses, extraWitnesses...)
+	}
 	return witnesses, isSoleSurvivor && !config.TrustsDisk
+}
+
+// listExtraWitnesses omits the nodes that a recovery has given up.
+func (h *Host) listExtraWitnesses() []transport.NodeID {
+	if list := h.confirmation.config.ListExtraWitnesses; list != nil {
+		return slices.DeleteFunc(list(), func(node transport.NodeID) bool { return h.isSelf(node) || h.IsBanned(node) })
+	}
+	return nil
 }
 
 func (g *Group) isBelowVoteFloor() bool {
@@ -117,13 +129,14 @@ func (g *Group) removeVoteFloor(node transport.NodeID) {
 func (h *Host) confirmReplicas(ctx context.Context) bool {
 	groups := slices.DeleteFunc(h.listGroups(), func(g *Group) bool { return !g.IsUnconfirmedCopy() })
 	round := h.newConfirmationRound(ctx)
+	requiresAll := h.confirmation.config.RequiresAllVoters || len(h.listExtraWitnesses()) > 0
 	concurrent.RunParallel(len(groups), func(i int) {
 		g := groups[i]
 		witnesses, requiresRecovery := g.listWitnesses()
 		for _, node := range witnesses {
 			h.getPeer(node)
 		}
-		if !requiresRecovery && !g.confirmWithAll(round, witnesses) && !h.confirmation.config.RequiresAllVoters {
+		if !requiresRecovery && !g.confirmWithAll(round, witnesses) && !requiresAll {
 			g.confirmWithMajority(ctx, round, witnesses)
 		}
 	})

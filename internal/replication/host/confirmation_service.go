@@ -109,9 +109,16 @@ func (s confirmationService) CommitEmptyEntry(
 }
 
 func (s confirmationService) WaiveWitnesses(
-	_ context.Context, request *peerpb.WaiveWitnessesRequest,
+	ctx context.Context, request *peerpb.WaiveWitnessesRequest,
 ) (*peerpb.WaiveWitnessesResponse, error) {
-	nodes := transport.ConvertIDs[transport.NodeID](request.GetNodes())
+	nodes, status := transport.ConvertIDs[transport.NodeID](request.GetNodes()), s.host.GetConfirmationStatus()
+	if check := s.host.confirmation.config.CheckWaiver; status.IsPending && check != nil {
+		if err := check(ctx); err != nil && len(status.Awaited) > 0 {
+			return &peerpb.WaiveWitnessesResponse{Refusal: err.Error()}, nil
+		} else if err != nil {
+			return &peerpb.WaiveWitnessesResponse{}, nil
+		}
+	}
 	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(nodes)}, nil
 }
 

@@ -78,6 +78,9 @@ func (h *Host) receiveMessages(sender transport.NodeID, stream *transport.Stream
 		if err := h.checkNotBanned(sender); err != nil {
 			return err
 		}
+		if !h.acceptsSender(sender) {
+			return nil
+		}
 		// Another process with the sender's node ID may have stored its epoch since the handshake.
 		if witnessed := h.log.GetWitnessedStamp(uint64(sender)); witnessed != reply.witnessed && !hasEpoch(frame, witnessed.Epoch) {
 			return errOutdatedEpoch

@@ -75,6 +75,23 @@ func (h *Host) completeStartupCheck() {
 	}
 }
 
+// SharesGroup reports whether node is a member of one of the host's groups.
+func (h *Host) SharesGroup(node transport.NodeID) bool { return h.collectMemberNodes()[node] }
+
+// isKnownNode is false for a node that may have joined in a history which a rollback of the whole cluster has undone.
+func (h *Host) isKnownNode(node transport.NodeID) bool {
+	return h.config.IsKnownNode == nil || h.config.IsKnownNode(node) || h.SharesGroup(node)
+}
+
+// acceptsSender takes the messages of an unknown node only once a handshake has shown that it is of the log's history.
+func (h *Host) acceptsSender(node transport.NodeID) bool {
+	if (*h.startup.confirmedBy.Load())[node] || h.isKnownNode(node) {
+		return true
+	}
+	h.getPeer(node)
+	return false
+}
+
 // checkHandshake compares what node knows about this node with the local log.
 func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 	// A recovery has given up whatever only a banned node remembers.
@@ -84,7 +101,9 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 	if !h.log.ContainsStamp(reply.witnessed) {
 		err := fmt.Errorf("%w: node %s saw sync counter %d of epoch %016x, which the local log does not contain",
 			replica.ErrStaleDisk, node, reply.witnessed.Counter, reply.witnessed.Epoch)
-		h.fail(err)
+		if h.isKnownNode(node) {
+			h.fail(err)
+		}
 		return err
 	}
 	h.confirmation.updateWitness(node, func(w *witnessState) { w.handshake = reply })

@@ -37,6 +37,7 @@ func (c *cluster) rollBackMajority() {
 		restartOutdated, restartWitnesses := applyToEach(outdated, killNode), applyToEach(witnesses, killNode)
 		for i, m := range members {
 			m.disk = snapshots[i].TakeSnapshot()
+			m.boot.id++ // A node whose local stamp shows the rollback refuses to resume.
 		}
 		restartOutdated()
 		c.absentMachines = witnesses // Without a resume, the outdated nodes would wait for them.

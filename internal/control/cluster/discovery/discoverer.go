@@ -42,15 +42,16 @@ type SavedResults interface {
 
 // Config configures a Discoverer. cluster.Config describes the fields that it shares.
 type Config struct {
-	Self         metadata.Node
-	Join         []string
-	RetiredState *metadata.State
-	LookupHost   func(ctx context.Context, name string) ([]string, error)
-	Transport    *transport.Transport
-	Logger       *slog.Logger
-	PollInterval time.Duration
-	OnSuccessor  func(incarnationID uint64)
-	SavedResults SavedResults
+	Self               metadata.Node
+	Join               []string
+	Former             *metadata.FormerMembership
+	LookupHost         func(ctx context.Context, name string) ([]string, error)
+	Transport          *transport.Transport
+	Logger             *slog.Logger
+	PollInterval       time.Duration
+	OnSuccessor        func(peer identity.Identity)
+	SuccessorAddresses []string
+	SavedResults       SavedResults
 	// Fail stops the node, and returns its argument.
 	Fail func(error) error
 }
@@ -63,8 +64,12 @@ type Discoverer struct {
 
 	addresses addressBook
 	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
-	resolvedSeeds atomic.Pointer[[]string]
-	successor     atomic.Pointer[successorContact]
+	resolvedSeeds   atomic.Pointer[[]string]
+	successor       atomic.Pointer[successorContact]
+	idleMemberCheck sync.Once
+	newerNode       atomic.Pointer[newerNode]
+	// rejoinError is why the last attempt of a node with Config.Former has failed, or nil.
+	rejoinError atomic.Pointer[error]
 	// refusedCallers holds the addresses of callers that may be lost nodes of the previous release.
 	refusedCallers chan string
 	// lastDiscoveryWarning is when a failed discovery was last considered for a warning.

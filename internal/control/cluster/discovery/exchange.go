@@ -116,7 +116,7 @@ func (d *Discoverer) discoverNode(ctx context.Context, address string) (*peerpb.
 	case state != nil && response.IncarnationId == d.member.GetIdentity().Incarnation.ID:
 		d.addresses.addAddresses(response.PeerAddresses...)
 		if len(response.State) > 0 {
-			err = d.member.AdoptBytes(ctx, response.State)
+			err = d.receiveState(ctx, peer, response.State)
 		}
 		if d.member.GetState().FindNode(peer.ID) != nil && peer.ID != d.config.Self.ID {
 			d.config.Transport.SetAddress(peer.ID, peer.PeerAddress)

@@ -62,7 +62,25 @@ func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
 	if contact := d.successor.Load(); contact != nil {
 		addresses = append(addresses, contact.address)
 	}
-	return append(addresses, sampleAddresses(silent)...)
+	return slices.Concat(addresses, d.config.SuccessorAddresses, sampleAddresses(silent))
+}
+
+// CheckIdleMembers looks once for a successor among the members that should hold no replica. It precedes the
+// confirmation of a start, which needs no answer of theirs although a recovery may have continued from their disks.
+func (d *Discoverer) CheckIdleMembers(ctx context.Context) {
+	state := d.member.GetState()
+	if state == nil || d.member.GetIdentity().IsDetached {
+		return
+	}
+	d.idleMemberCheck.Do(func() {
+		var addresses []string
+		for _, node := range state.Nodes {
+			if node.ID != d.config.Self.ID && d.config.Transport.GetAddress(node.ID) != "" && !state.IsTarget(node.ID) {
+				addresses = append(addresses, node.PeerAddress)
+			}
+		}
+		_, _ = d.IdentifyNodes(ctx, addresses) // Such a member is usually down.
+	})
 }
 
 // IdentifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
@@ -102,7 +120,7 @@ func (d *Discoverer) receiveIdentity(encoded []byte) (peer identity.Identity, er
 	}
 	if identity.IsGivenUp(d.member.GetIdentity(), peer) {
 		d.successor.Store(&successorContact{address: peer.PeerAddress, time: time.Now()})
-		d.config.OnSuccessor(peer.Incarnation.ID)
+		d.config.OnSuccessor(peer)
 	}
 	return peer, nil
 }

@@ -138,14 +138,19 @@ func (s *State) ListUnavailablePeers(
 	})
 }
 
-// ListWaitWarnings describes each node that waits for a confirmation. All name one command, which ends every wait.
+// ListWaitWarnings describes each node that waits for a confirmation. All name one command, which ends
+// every wait, except that of a node with proof that its data directory is outdated.
 func (s *State) ListWaitWarnings(reports map[transport.NodeID]*peerpb.NodeReport) (warnings []string) {
 	var allAwaited []transport.NodeID
 	for _, report := range reports {
-		allAwaited = append(allAwaited, transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters())...)
+		if report.GetResumeRefusal() == "" {
+			allAwaited = append(allAwaited, transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters())...)
+		}
 	}
 	for _, node := range s.Nodes {
-		if report := reports[node.ID]; report.GetRequiresRecovery() {
+		if report := reports[node.ID]; report.GetResumeRefusal() != "" {
+			warnings = append(warnings, "node "+node.Name+" "+report.ResumeRefusal)
+		} else if report.GetRequiresRecovery() {
 			warnings = append(warnings, "node "+node.Name+" "+RecoveryAdvice)
 		} else if awaited := transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters()); len(awaited) > 0 {
 			warnings = append(warnings, "node "+node.Name+" "+s.DescribeWait(awaited, allAwaited))

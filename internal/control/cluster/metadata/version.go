@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"slices"
+
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/version"
@@ -68,9 +70,23 @@ func (s *State) DescribePendingUpgrade(reports map[transport.NodeID]*peerpb.Node
 			upgrade.DownNodes = append(upgrade.DownNodes, node.Name)
 		case report.BuildVersion < uint32(version.Current):
 			upgrade.OutdatedNodes = append(upgrade.OutdatedNodes, node.Name)
-		case report.PostponesFinalization:
-			upgrade.PostponingNodes = append(upgrade.PostponingNodes, node.Name)
 		}
 	}
+	upgrade.PostponingNodes = listPostponingNodes(reports)
 	return upgrade
+}
+
+// listPostponingNodes includes the nodes that are down or have left. Only a node's own report withdraws its postponement.
+func listPostponingNodes(reports map[transport.NodeID]*peerpb.NodeReport) (names []string) {
+	for _, report := range reports {
+		for id, name := range report.GetPostponingNodes() {
+			own := reports[transport.NodeID(id)]
+			isWithdrawn := own.GetBuildVersion() >= uint32(version.Current) && !own.GetPostponesFinalization()
+			if !isWithdrawn && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -7,6 +7,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -19,7 +20,7 @@ func (c *Recoverer) Fork(ctx context.Context, omittedNames []string) error {
 	}
 	if self := c.member.GetIdentity(); !identity.Fork.Accepts(self) {
 		if self.Incarnation.IsFork() && r.state.HasFinishedRecovery(r.lost) {
-			return nil
+			return r.checkForkServes(ctx)
 		}
 		return apierror.New(apierror.InvalidArgument, "node %s runs at its own peer address, and fork takes only copies; "+
 			"start each at a new peer address, without --moved-from", c.config.Self.Name)
@@ -29,12 +30,24 @@ func (c *Recoverer) Fork(ctx context.Context, omittedNames []string) error {
 	}
 	isDetached := func(node identity.Identity) bool { return node.IsDetached }
 	if nodes := r.listIdentities(); !slices.ContainsFunc(nodes, isDetached) && len(identity.FindUnfinished(nodes)) == 0 {
-		return nil
+		return r.checkForkServes(ctx)
 	}
 	if err := r.checkCopiesAreSimultaneous(ctx); err != nil {
 		return err
 	}
 	return r.runToCompletion(ctx, &lagboundv1.RecoverResponse{})
+}
+
+// checkForkServes answers the repeat of a finished fork, whose nodes may have rebooted since.
+func (r *recovery) checkForkServes(ctx context.Context) error {
+	reports := map[transport.NodeID]*peerpb.NodeReport{}
+	for id, response := range r.recoverer.waitForConfirmations(ctx, r.survivors, true) {
+		reports[id] = response.GetReport()
+	}
+	if warnings := r.recoverer.member.GetState().ListWaitWarnings(reports); len(warnings) > 0 {
+		return apierror.New(apierror.InvalidArgument, "the fork has finished, but %s", warnings[0])
+	}
+	return nil
 }
 
 // checkCopiesAreSimultaneous refuses copies that would find their disks outdated once they are in one incarnation.

@@ -61,6 +61,10 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 		return nil, cmp.Or(c.member.CheckAttached(),
 			error(apierror.New(apierror.InvalidArgument, "%s", c.member.DescribeUnfinishedCommand(r.state))))
 	}
+	// The command would give up that node, which may have the latest writes.
+	if warning := c.config.Discoverer.ProbeNewerNode(ctx); warning != "" {
+		return nil, apierror.New(apierror.InvalidArgument, "%s", warning)
+	}
 	if err := r.locateSurvivors(ctx); err != nil {
 		return nil, err
 	}
@@ -102,7 +106,7 @@ func (r *recovery) runToCompletion(ctx context.Context, response *lagboundv1.Rec
 	if err != nil {
 		return apierror.New(apierror.OutcomeUnknown, "%s was interrupted, so repeat the request: %v", r.command, err)
 	}
-	r.recoverer.waitForConfirmations(ctx, r.survivors)
+	r.recoverer.waitForConfirmations(ctx, r.survivors, false)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -126,15 +127,18 @@ func (r *recovery) collectLostAddresses() map[transport.NodeID]string {
 }
 
 // waitForConfirmations gives survivors time to write their local stamps, so
-// that a restart right after a recovery does not need another recovery.
-func (c *Recoverer) waitForConfirmations(ctx context.Context, survivors []transport.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	for {
+// that a restart right after a recovery does not need another recovery. It returns their last responses.
+// isRepeat means that the caller has forced no group, so a sole voter will stay unconfirmed.
+func (c *Recoverer) waitForConfirmations(
+	ctx context.Context, survivors []transport.NodeID, isRepeat bool,
+) map[transport.NodeID]*peerpb.PollResponse {
+	for deadline := time.Now().Add(confirmationTimeout); ; {
 		responses := c.member.PollNodes(ctx, survivors, false)
 		isPending := func(id transport.NodeID) bool { return responses[id].GetReport().GetConfirmationPending() }
-		if !slices.ContainsFunc(survivors, isPending) || !concurrent.WaitForEvent(ctx, nil, retryInterval) {
-			return
+		isSoleVoter := func(id transport.NodeID) bool { return responses[id].GetReport().GetRequiresRecovery() }
+		if !slices.ContainsFunc(survivors, isPending) || isRepeat && slices.ContainsFunc(survivors, isSoleVoter) ||
+			time.Now().After(deadline) || !concurrent.WaitForEvent(ctx, nil, retryInterval) {
+			return responses
 		}
 	}
 }

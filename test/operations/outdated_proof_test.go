@@ -1,0 +1,189 @@
+package operations
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/node"
+)
+
+// requireNoResumeAdvice requires that neither the status at waiting nor its readiness names the command.
+func (c *testCluster) requireNoResumeAdvice(waiting *localcluster.Node, expected string) {
+	c.t.Helper()
+	for _, path := range []string{"/v1/status", "/readyz"} {
+		waitUntil(c.t, func(t *assert.CollectT) {
+			_, body := c.sendRequest(http.MethodGet, waiting.GetURL(path), "", "")
+			require.Contains(t, body, expected)
+			require.NotContains(t, body, "lagbound resume")
+		})
+	}
+}
+
+// L442
+func TestProofOfARollbackOutlastsRebootsAndResume(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	witness, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	lagging.Kill()
+	snapshot := copyDataDirectory(t, restored)
+	c.putRecords("lost", 10)
+	c.Kill()
+	rollBackInPlace(t, restored.DataDirectory, snapshot)
+	startAndWaitForLog(t, lagging, restored)
+	for range 2 {
+		c.requireNoResumeAdvice(restored, "was rolled back")
+		requireFailure(t, "node n2 waits for n1", "resume", "--without", witness.Name, "--endpoints", lagging.GRPCAddress)
+		restored.Kill()
+		restored.Arguments = []string{"--trust-disk"}
+		rebootNodes(t, restored)
+	}
+	c.requireUnavailable(restored)
+
+	c.recoverWithout(lagging, witness)
+	waitUntilNodesAreReady(t, lagging, restored)
+	c.replaceDisks(witness)
+	c.requireHealthy(10)
+	require.NoFileExists(t, filepath.Join(restored.DataDirectory, "current", "outdated"))
+}
+
+func TestConfirmationEndsTheProofOfARollback(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	copied := c.copyCluster()
+	startNodes(t, c.nodes...)
+	waitUntilNodesAreReady(t, c.nodes...)
+	c.putRecords("undone", 10)
+	c.Kill()
+	for i, process := range c.nodes {
+		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
+	}
+	startNodes(t, c.nodes...)
+	waitUntilNodesAreReady(t, c.nodes...)
+	c.Kill()
+	rebootNodes(t, c.nodes[1:]...)
+	c.waitUntilNotReady(c.nodes[1], "lagbound resume --without n1")
+	requireSuccess(t, "resume", "--without", "n1", "--endpoints", c.nodes[1].GRPCAddress)
+	require.Len(t, c.readVersions("a", 10), 10)
+}
+
+// W441
+func TestLostNodesAwaitASurvivorThatIsNoVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3, Arguments: []string{"--replace-after", "5s"}})
+	c.putRecords("a", 10)
+	c.requireHealthy(10)
+	spare, err := c.AddNode()
+	require.NoError(t, err)
+	spare.Arguments = append(spare.Arguments, "--spare")
+	startNodes(t, spare)
+	waitUntilNodesAreReady(t, spare)
+	survivor, lost := c.nodes[0], append(slices.Clone(c.nodes[1:]), spare)
+	waitUntil(t, func(t *assert.CollectT) {
+		state, err := node.ReadClusterState(survivor.DataDirectory)
+		require.NoError(t, err)
+		require.Len(t, state.Nodes, 4)
+	})
+	survivor.Kill()
+	waitUntil(t, func(t *assert.CollectT) {
+		for _, process := range lost {
+			state, err := node.ReadClusterState(process.DataDirectory)
+			require.NoError(t, err)
+			for _, group := range state.ListGroups() {
+				require.False(t, group.HasReplica(state.FindNodeByName(survivor.Name).ID))
+			}
+		}
+	})
+	killNodes(lost...)
+	startNodes(t, survivor)
+	c.recoverWithout(survivor, lost...)
+	rebootNodes(t, lost...)
+	c.requireStopped(lost...)
+	requireFailure(t, "run `lagbound reset`", "resume", "--without", survivor.Name, "--endpoints", spare.GRPCAddress)
+	c.requireUnavailable(spare)
+
+	c.Kill()
+	rebootNodes(t, lost...)
+	c.requireNoResumeAdvice(spare, "the cluster was recovered at "+survivor.PeerAddress)
+	c.requireUnavailable(spare)
+}
+
+// H443
+func TestRetiredDirectoryReturnsWithItsLocalStamp(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	absent, returning := c.nodes[0], c.nodes[2]
+	killNodes(absent, returning)
+	getPath := func(names ...string) string {
+		return filepath.Join(returning.DataDirectory, filepath.Join(names...))
+	}
+	require.NoError(t, os.Rename(getPath("current", "store"), getPath("store")))
+	require.NoError(t, returning.Start())
+	waitForLog(t, returning, "(?s)is set aside.*msg=started")
+	returning.Kill()
+
+	require.NoError(t, os.Rename(getPath("current"), getPath("unused")))
+	require.NoError(t, os.Rename(listRetired(t, returning, "")[0], getPath("current")))
+	require.NoError(t, os.Remove(getPath("current", "retirement")))
+	require.NoError(t, os.Rename(getPath("store"), getPath("current", "store")))
+	startNodes(t, returning)
+	waitUntilNodesAreReady(t, returning)
+	require.Len(t, c.readVersions("a", 10), 10)
+}
+
+// H444
+func TestLaterNodeWaitsForAResetAfterARollbackOfTheCluster(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	copied := c.copyCluster()
+	require.NoError(t, c.StartNodes())
+	later, err := c.AddNode()
+	require.NoError(t, err)
+	startNodes(t, later)
+	waitUntilNodesAreReady(t, later)
+	waitUntil(t, func(t *assert.CollectT) {
+		state, err := node.ReadClusterState(later.DataDirectory)
+		require.NoError(t, err)
+		require.Contains(t, slices.Concat(state.Shards[0].Members, state.Shards[len(state.Shards)-1].Members),
+			state.FindNodeByName(later.Name).ID)
+	})
+	c.putRecords("undone", 10)
+	c.Kill()
+	startNodes(t, later)
+	for i, process := range c.nodes {
+		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
+		startNodes(t, process)
+	}
+	c.waitUntilNotReady(later, "rolled back without node n4")
+	c.requireNoReadOrWrite(later)
+	c.connectTo(c.nodes...).requireHealthy(10)
+	c.requireNoRetiredData()
+	resetAndJoin(t, c.nodes[0], later)
+}
+
+// H452
+func TestMachineOfAReplacedNodeWaitsForAReset(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	former, replacement := c.nodes[2], newNamesake(t, c.nodes[2])
+	former.Kill()
+	restartWithJoin(t, replacement, c.nodes[0])
+	waitForRecordedRepair(t, c.nodes[0], c.nodes[1], replacement)
+	waitUntilNodesAreReady(t, replacement)
+	replacement.Kill()
+	require.NoError(t, former.Start())
+	c.waitUntilNotReady(former, "its name belongs to the member at "+replacement.PeerAddress)
+	startNodes(t, replacement)
+	waitUntilNodesAreReady(t, replacement)
+	require.Empty(t, listRetired(t, replacement, ""))
+
+	replacement.Kill()
+	resetAndJoin(t, c.nodes[0], former)
+	c.requireHealthy(10)
+}
