@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/backup"
@@ -73,5 +74,9 @@ func (c *backupCommand) Run(ctx context.Context, streams *streams) error {
 		return err
 	}
 	warnOfUnconfirmedMetadata(streams, manifest)
+	if c.Resume {
+		fmt.Fprintf(streams.stderr, "The backup holds every write that was acknowledged before %s.\n",
+			manifest.StartedAt.Format(time.RFC3339))
+	}
 	return c.printResult(streams, manifest, fmt.Sprintf("Wrote the backup to %s.", config.Storage))
 }

@@ -54,6 +54,10 @@ func (c *Coordinator) readChangesSince(
 	if err != nil {
 		return nil, err
 	}
+	// A copy of a partly restored cluster would look complete.
+	if err := table.State.CheckReadable(); err != nil && parsed.Cursor.IsCopying() {
+		return nil, err
+	}
 	reader := &changeReader{coordinator: c, request: message, limit: parsed.Limit, cursor: parsed.Cursor}
 	reader.convertRecord = request.GetRecordConverter(ctx)
 	if err := reader.pollShards(ctx, start.Add(parsed.Wait)); err != nil {

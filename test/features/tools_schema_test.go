@@ -259,3 +259,32 @@ func TestStoredReservedValuesAreReturnedOrReported(t *testing.T) {
 		c.requireFailure(`export - --filter {"$id":"`+id+`"}`, "stores the reserved value")
 	}
 }
+
+func TestCopyOfExistingRecordsIsRefusedDuringARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1}, 2)
+	stub := c.newStub()
+	readChanges := func(request *lagboundv1.ReadChangesRequest) *lagboundv1.ReadChangesResponse {
+		page, err := stub.ReadChanges(t.Context(), request)
+		require.NoError(t, err)
+		return page
+	}
+	first := &lagboundv1.ReadChangesRequest{WithExisting: true}
+	copying := &lagboundv1.ReadChangesRequest{Cursor: readChanges(first).Cursor}
+	following := &lagboundv1.ReadChangesRequest{Cursor: readChanges(&lagboundv1.ReadChangesRequest{}).Cursor}
+	_, err := c.client.BeginRestore(t.Context(),
+		&lagboundv1.BeginRestoreRequest{BackupId: "b", Schema: c.getStatus().Schema, MaxVersion: 1})
+	require.NoError(t, err)
+	_, err = c.client.RestoreRecords(t.Context(),
+		&lagboundv1.RestoreRecordsRequest{BackupId: "b", Records: []*lagboundv1.Record{{Id: "m0", Version: 1}}})
+	require.NoError(t, err)
+	for _, request := range []*lagboundv1.ReadChangesRequest{first, copying} {
+		_, err := stub.ReadChanges(t.Context(), request)
+		require.ErrorContains(t, err, "backup b")
+	}
+	require.Len(t, readChanges(following).Changes, 1)
+
+	_, err = c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b", RecordCount: 1})
+	require.NoError(t, err)
+	require.Len(t, readChanges(copying).Changes, 1)
+}

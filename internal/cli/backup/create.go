@@ -50,6 +50,12 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := checkNoManifest(ctx, config.Storage); err != nil {
 		return nil, err
 	}
+	// If this call fails early, its resume must not continue an older attempt.
+	if !config.Resumes {
+		if err := discardCheckpoint(ctx, config.Storage); err != nil {
+			return nil, err
+		}
+	}
 	if err := config.Storage.CheckExclusiveCreate(ctx); err != nil {
 		return nil, err
 	}
@@ -90,7 +96,7 @@ func Create(ctx context.Context, config Config) (*Manifest, error) {
 	if err := writeManifest(ctx, config.Storage, w.Manifest); err != nil {
 		return nil, err
 	}
-	discardCheckpoint(ctx, config.Storage)
+	_ = discardCheckpoint(ctx, config.Storage) // The backup is complete.
 	return w.Manifest, nil
 }
 

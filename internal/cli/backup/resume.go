@@ -126,11 +126,10 @@ func (c *checkpoint) discardUnreadableRanges(ctx context.Context, config Config)
 	return nil
 }
 
-// discardCheckpoint keeps a later backup from resuming a finished one, also if storage allows no deletes.
-// The backup is complete, so a failure is ignored.
-func discardCheckpoint(ctx context.Context, storage Storage) {
-	_ = checkpoint{}.write(ctx, storage)
-	storage.DiscardObject(ctx, checkpointName)
+// discardCheckpoint leaves nothing to resume if storage allows either a write or a delete. It reports a failed write.
+func discardCheckpoint(ctx context.Context, storage Storage) error {
+	defer storage.DiscardObject(ctx, checkpointName)
+	return checkpoint{}.write(ctx, storage)
 }
 
 // listRemainingRanges returns the parts of shardRange that have not been copied.

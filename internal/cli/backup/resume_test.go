@@ -181,3 +181,22 @@ func TestResumedBackupIsWholeWhateverHappenedToItsParts(t *testing.T) {
 		require.Equal(t, expectedCounts, manifest.HashRangeCounts, "seed %d", seed)
 	}
 }
+
+func TestResumeDoesNotContinueAnAttemptThatALaterOneReplaced(t *testing.T) {
+	for _, allowsDeletes := range []bool{true, false} {
+		config, service := interruptBackup(t)
+		if !allowsDeletes {
+			config.Storage = undeletableStorage{config.Storage}
+		}
+		failing := config
+		failing.FetchStatus = func(context.Context) (*lagboundv1.StatusResponse, bool, error) {
+			return nil, false, errors.New("the cluster is down")
+		}
+		_, err := Create(t.Context(), failing)
+		require.ErrorContains(t, err, "the cluster is down")
+		config.Resumes = true
+		_, err = Create(t.Context(), config)
+		require.NoError(t, err)
+		require.EqualValues(t, 4, service.snapshotCount.Load())
+	}
+}

@@ -105,9 +105,11 @@ type ChangeCursor struct {
 }
 
 // IsSelective reports whether the cursor omits changes.
-func (c ChangeCursor) IsSelective() bool {
-	return c.Partition.Count > 1 ||
-		slices.ContainsFunc(c.Positions, func(position ChangePosition) bool { return len(position.CopiedKey) > 0 })
+func (c ChangeCursor) IsSelective() bool { return c.Partition.Count > 1 || c.IsCopying() }
+
+// IsCopying reports whether the consumer has yet to get some of the existing records.
+func (c ChangeCursor) IsCopying() bool {
+	return slices.ContainsFunc(c.Positions, func(position ChangePosition) bool { return len(position.CopiedKey) > 0 })
 }
 
 // Encode returns the text that parseChangeCursor reads, in the oldest format that holds the cursor.
