@@ -25,6 +25,8 @@ const (
 	// A match may also be stale, or come from an index without word terms. For up to maxRetriedCandidates candidates, a
 	// request then reads retryMatchCount matches.
 	maxRetriedCandidates, retryMatchCount = 16, 64
+	// runMatchCount bounds the records from which a Japanese or Korean word is completed.
+	runMatchCount = 64
 )
 
 // Suggest implements lagboundv1.LagboundServer.
@@ -85,6 +87,11 @@ func (f *suggestionFinder) findSuggestions(ctx context.Context, prefix string, l
 	if err != nil {
 		return nil, apierror.From(err, apierror.InvalidArgument)
 	}
+	if completer := f.text.parser.NewRunCompleter(f.text.statistics, prefix); completer != nil {
+		if texts, err = f.completeRun(ctx, completer, limit); err != nil || len(texts) > 0 {
+			return texts, err
+		}
+	}
 	var batch []*suggestionCandidate
 	// The most frequent completions of a single word usually suffice.
 	batchSize := min(limit, suggestionBatchSize)
@@ -98,6 +105,22 @@ func (f *suggestionFinder) findSuggestions(ctx context.Context, prefix string, l
 		batch, batchSize = nil, min(4*batchSize, suggestionBatchSize)
 	}
 	return f.appendConfirmed(ctx, texts, batch, limit)
+}
+
+// completeRun takes the suggestions from up to runMatchCount records.
+func (f *suggestionFinder) completeRun(ctx context.Context, completer *expansion.RunCompleter, limit int) ([]string, error) {
+	candidate := &suggestionCandidate{Suggestion: completer.Suggestion}
+	if err := f.findMatches(ctx, []*suggestionCandidate{candidate}, runMatchCount); err != nil {
+		return nil, err
+	}
+	read := baseRead{assignments: f.assignments, ignoresPayload: true, keys: candidate.keys}
+	err := f.readRecords(ctx, read, func(_ int, base record.Record, _ *peerpb.StoredRecord) error {
+		if f.text.analyzeRecord(f.words, &base); !slices.ContainsFunc(completer.Words, f.lacksWord) {
+			completer.AddRecord(f.text.texts)
+		}
+		return nil
+	})
+	return completer.ListSuggestions(limit), err
 }
 
 // appendConfirmed extends texts to at most limit elements. It reads no record for the candidates beyond that.
@@ -199,6 +222,9 @@ func (f *suggestionFinder) iterateWords(yield func(string) bool) {
 	}
 }
 
+// lacksWord tests the last analyzed record.
+func (f *suggestionFinder) lacksWord(word string) bool { return f.words.GetImpact(word) == 0 }
+
 // confirmCandidates reads the records of the candidates' keys, and marks the candidates whose words one of them has.
 func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*suggestionCandidate) error {
 	read, owners := baseRead{assignments: f.assignments, ignoresPayload: true}, []*suggestionCandidate(nil)
@@ -206,16 +232,15 @@ func (f *suggestionFinder) confirmCandidates(ctx context.Context, candidates []*
 		read.keys = append(read.keys, candidate.keys...)
 		owners = append(owners, slices.Repeat([]*suggestionCandidate{candidate}, len(candidate.keys))...)
 	}
-	lacksWord := func(word string) bool { return f.words.GetImpact(word) == 0 }
 	return f.readRecords(ctx, read, func(index int, base record.Record, _ *peerpb.StoredRecord) error {
 		if candidate := owners[index]; !candidate.isConfirmed {
 			f.text.analyzeRecord(f.words, &base)
-			candidate.isConfirmed = !slices.ContainsFunc(candidate.Words, lacksWord)
+			candidate.isConfirmed = !slices.ContainsFunc(candidate.Words, f.lacksWord)
 			if !candidate.isConfirmed && f.text.parser.ExcludeOtherWords(&candidate.Suggestion, f.iterateWords) {
 				candidate.isRefined = true
 			}
 			if statistics := f.text.statistics; candidate.substitute == "" && statistics.HasSampledWords() &&
-				!candidate.isConfirmed && !slices.ContainsFunc(candidate.Words[:len(candidate.Words)-1], lacksWord) {
+				!candidate.isConfirmed && !slices.ContainsFunc(candidate.Words[:len(candidate.Words)-1], f.lacksWord) {
 				candidate.substitute = f.text.parser.FindSubstitute(statistics, candidate.Suggestion, f.iterateWords)
 			}
 		}

@@ -88,6 +88,23 @@ func TestPrefixesAndSuggestionsComeFromWords(t *testing.T) {
 	require.Equal(t, []string{"l'argent"}, c.suggest("l'a"))
 }
 
+func TestJapaneseAndKoreanSuggestionsAreWholeWords(t *testing.T) {
+	t.Parallel()
+	c := startEnglishCluster(t, localcluster.Config{NodeCount: 2}, 1)
+	for i, title := range []string{
+		"Nike 黒のスニーカー", "白スニーカー", "Puma ｽﾆｰｸ 腕時計", "나이키 운동화", "운동화", "검정 운동복", "我们的运动鞋非常好看",
+	} {
+		c.writeOperations(newPut(fmt.Sprint("m", i), object{"title": title}))
+	}
+	c.waitForStatistics("loaded")
+	for prefix, expected := range map[string][]string{
+		"ス": {"スニーカー", "スニーク"}, "スニ": {"スニーカー", "スニーク"}, "スニーカ": {"スニーカー"}, "puma スニ": {"puma スニーク"},
+		"黒のス": {"黒のスニーカー"}, "腕": {"腕時計"}, "운": {"운동화", "운동복"}, "검정 운동": {"검정 운동복"}, "运": {"运", "运动"}, "운전": {},
+	} {
+		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(c.suggest(prefix)), prefix)
+	}
+}
+
 func TestCorrectionsFollowAnEditThatKeepsTheStem(t *testing.T) {
 	t.Parallel()
 	c := startEnglishCluster(t, localcluster.Config{NodeCount: 1}, 1)

@@ -40,8 +40,7 @@ func (p *Parser) IterateSuggestions(
 		if len(words) == 0 || len(words) > textquery.MaxClauses {
 			return
 		}
-		isSeparator := func(character rune) bool { return !analyzer.IsWordCharacter(character) }
-		folded := strings.Join(strings.Fields(strings.TrimRightFunc(tokenizer.FoldText(prefix), isSeparator)), " ")
+		folded := foldPrefix(tokenizer, prefix)
 		lastWord, isYielded := words[len(words)-1].word, map[string]bool{}
 		for _, completion := range statistics.FindCompletions(lastWord, limit) {
 			// Every match of an earlier word would confirm its repetition, as in "red red".
@@ -73,6 +72,12 @@ func (p *Parser) IterateSuggestions(
 			}
 		}
 	}, nil
+}
+
+// foldPrefix also removes repeated spaces, and the separators at the end.
+func foldPrefix(tokenizer *analyzer.Tokenizer, prefix string) string {
+	isSeparator := func(character rune) bool { return !analyzer.IsWordCharacter(character) }
+	return strings.Join(strings.Fields(strings.TrimRightFunc(tokenizer.FoldText(prefix), isSeparator)), " ")
 }
 
 // FindSubstitute returns s with another completion of the same stem: one of recordWords that the statistics lack, and
