@@ -82,8 +82,9 @@ func (t *textSession) analyzeRecord(batch *bm25.Batch, base *record.Record) {
 func (t *textSession) scoreRecord(query *request.TextQuery, base *record.Record) int {
 	t.initials = query.Resolution.Query.CollectInitials()
 	t.batch.SelectInitials(&t.initials)
+	t.batch.SelectPrefix(query.Resolution.Query.Prefix)
 	t.analyzeRecord(t.batch, base)
-	return query.Resolution.Query.ComputeScore(t.batch.GetImpact)
+	return query.Resolution.Query.ComputePrefixScore(t.batch.GetImpact, t.batch.GetCompletionImpact())
 }
 
 // matchesFilter reports whether base matches the resolved textFilter. Without one, t may be nil.

@@ -74,7 +74,9 @@ func TestReadsKeepRecordsThatAreEditedMeanwhile(t *testing.T) {
 				operations = append(operations, newPut(fmt.Sprint("m", i), fields, float64(10+i), 0))
 			}
 			c.writeOperations(operations...)
-			for _, check := range []func(*searchCluster){checkEditsBetweenRankings, checkSalesInGroups, checkEditsBetweenBoosts} {
+			for _, check := range []func(*searchCluster){
+				checkEditsBetweenRankings, checkSalesInGroups, checkEditsBetweenBoosts, checkEditsOfCompletions,
+			} {
 				check(c)
 			}
 		})
@@ -175,6 +177,33 @@ func checkEditsBetweenBoosts(c *searchCluster) {
 			body["boosts"], body["consistency"] = boosts, consistency
 			require.Subset(c.t, c.requireResponse("POST", "/v1/search", body).listIDs(), listEditedIDs("b"), "%v", body)
 		}
+	})
+}
+
+// checkEditsOfCompletions gives each version a word that no other has had.
+func checkEditsOfCompletions(c *searchCluster) {
+	wordCount := 0
+	newVersion := func(_ *rand.Rand, i int) object {
+		wordCount++
+		return newPut(fmt.Sprint("x", i), object{"title": fmt.Sprint("laptop xps", wordCount), "brand": "dell"}, 3000, 0)
+	}
+	text := object{"query": "laptop xps", "prefix": true}
+	filter := object{"$text": text}
+	c.readDuringEdits(editedCount, 60, newVersion, func(consistency string) {
+		for _, request := range []struct {
+			path string
+			body object
+		}{
+			{"/v1/search", object{"text": text}}, {"/v1/search", object{"text": text, "embedding": []int{0, 0}}},
+			{"/v1/search", object{"embedding": []int{0, 0}, "filter": filter}}, {"/v1/query", object{"filter": filter}},
+		} {
+			request.body["consistency"] = consistency
+			require.Subset(c.t, c.requireResponse("POST", request.path, request.body).listIDs(), listEditedIDs("x"), "%v", request)
+		}
+		require.Equal(c.t, editedCount, *c.requireResponse("POST", "/v1/count", object{"filter": filter}).Count)
+		facets := c.requireResponse("POST", "/v1/facets", object{"filter": filter, "facets": object{"brand": object{}}}).Facets
+		require.Equal(c.t, []facetBucket{{"dell", editedCount}}, facets["brand"])
+		require.ElementsMatch(c.t, listEditedIDs("x"), c.collectPages("/v1/query", object{"filter": filter, "limit": 1}, nil).listIDs())
 	})
 }
 

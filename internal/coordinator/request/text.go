@@ -39,7 +39,7 @@ type TextResolution struct {
 
 // NewTextMessage returns query, whose terms are those of the text index componentID, as nodes take it.
 func NewTextMessage(componentID record.ComponentID, query textquery.Query) *peerpb.TextQuery {
-	return &peerpb.TextQuery{ComponentId: uint32(componentID), Query: query.AppendEncoding(nil)}
+	return &peerpb.TextQuery{ComponentId: uint32(componentID), Query: query.AppendEncoding(nil), Prefix: query.Prefix}
 }
 
 // Resolve returns a copy of q that has attempt, whose terms are those of the schema's text index.

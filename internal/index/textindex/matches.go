@@ -163,6 +163,7 @@ func (r *Reader) FilterRows(rows []uint32) []uint32 {
 	const batchSize = 256
 	var locations [batchSize]struct{ slot, document uint16 }
 	count := 0
+	r.resolveTerms()
 	r.growMatchSets()
 	for batch := range slices.Chunk(rows, batchSize) {
 		for i, row := range batch {

@@ -38,6 +38,8 @@ type Batch struct {
 	// visitToken is addToken, bound once to avoid an allocation per text.
 	visitToken func(analyzer.Token)
 
+	prefix []byte
+
 	seed maphash.Seed
 	// slots is a hash table with linear probing. A slot is 0, or one more than an index of terms.
 	slots     []uint32
@@ -54,6 +56,8 @@ type Batch struct {
 	// occurrences has an index of frequencies for each token of the current field.
 	occurrences []uint32
 	fieldLength int
+	// completions has an index of frequencies for each token that begins with prefix.
+	completions []uint32
 	// inflections has the tokens that differ from their terms, if hasWordTerms. stemStates is indexed like frequencies.
 	inflections    []inflection
 	inflectedBytes []byte
@@ -91,7 +95,7 @@ func (b *Batch) SelectInitials(initials *analyzer.Initials) {
 
 // AddDocument analyzes one text per field, and returns the number of postings that it appended.
 func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
-	b.documentStart, b.frequencies = len(b.postings), b.frequencies[:0]
+	b.documentStart, b.frequencies, b.completions = len(b.postings), b.frequencies[:0], b.completions[:0]
 	if b.words == nil && len(b.postings) >= minCachedPostings {
 		b.words = new(wordCache)
 	}
@@ -149,6 +153,9 @@ func (b *Batch) addToken(token analyzer.Token) {
 	stemIndex := term.postingEnd - 1 - uint32(b.documentStart)
 	if b.occurrences = append(b.occurrences, stemIndex); b.hasWordTerms {
 		b.recordWord(token.Word, b.termBytes[term.start:term.end], stemIndex)
+	}
+	if len(b.prefix) > 0 {
+		b.recordCompletion(token.Word, b.termBytes[term.start:term.end], stemIndex)
 	}
 }
 

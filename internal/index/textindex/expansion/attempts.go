@@ -82,6 +82,15 @@ func (q *ParsedQuery) IterateAttempts(statistics *termstats.Statistics, options 
 	}
 }
 
+// AddPrefix returns attempt, which is one of q, with textquery.Query.Prefix. It omits that if a limit may have cut
+// the completions, because the nodes would then each add others.
+func (q *ParsedQuery) AddPrefix(attempt Attempt) Attempt {
+	if !attempt.IsIncomplete && len(attempt.Query.Clauses) == len(q.words) {
+		attempt.Query.Prefix = q.GetPrefix()
+	}
+	return attempt
+}
+
 // repeatAttempt takes the corrections and the kind of match from previous, and the weights of the terms that both have.
 func (b *attemptBuilder) repeatAttempt(previous *Attempt) Attempt {
 	for i, word := range b.parsed.words {

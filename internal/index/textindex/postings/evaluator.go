@@ -17,7 +17,7 @@ const (
 // their growth.
 func EstimateEvaluatorBytes(query textquery.Query) int {
 	const candidateBytes, alternativeBytes = 15, 20
-	if query.CountTerms() > len(query.Clauses) {
+	if query.CountTerms() > len(query.Clauses) || query.Prefix != "" {
 		return candidateBytes + alternativeBytes
 	}
 	return candidateBytes
@@ -73,6 +73,13 @@ func NewEvaluator(query textquery.Query) *Evaluator {
 		e.clauses = append(e.clauses, clause{alternatives: e.termRanges[len(e.termRanges)-len(alternatives):]})
 	}
 	return e
+}
+
+// AddAlternative adds one of a single term to the last clause. Its entry follows all others.
+func (e *Evaluator) AddAlternative(weight int) {
+	e.termRanges, e.weights = append(e.termRanges, termRange{len(e.weights), len(e.weights) + 1}), append(e.weights, weight)
+	last := &e.clauses[len(e.clauses)-1]
+	last.alternatives = e.termRanges[len(e.termRanges)-len(last.alternatives)-1:]
 }
 
 // Close ends the use of the evaluator.

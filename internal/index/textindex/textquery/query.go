@@ -39,12 +39,34 @@ type Query struct {
 	Clauses []Clause
 	// RequiresAll makes a match need every clause instead of one.
 	RequiresAll bool
+	// Prefix, unless it is empty, makes each word that begins with it an alternative of the last clause, also one that is
+	// newer than the query. It is not part of the encoding.
+	Prefix string
+}
+
+// GetCompletionWeight returns the weight of a word that only Prefix matches. q must have a clause.
+func (q Query) GetCompletionWeight() int {
+	weight := bm25.MaxTermWeight
+	for _, alternative := range q.Clauses[len(q.Clauses)-1] {
+		if len(alternative) == 1 {
+			weight = min(weight, alternative[0].Weight)
+		}
+	}
+	return weight
 }
 
 // ComputeScore returns the score of a document, or 0 if it does not match. getImpact returns 0 for an absent term.
-func (q Query) ComputeScore(getImpact func(term string) uint8) (score int) {
-	for _, clause := range q.Clauses {
+func (q Query) ComputeScore(getImpact func(term string) uint8) int {
+	return q.ComputePrefixScore(getImpact, 0)
+}
+
+// ComputePrefixScore is ComputeScore for a document whose words that begin with Prefix have at most completionImpact.
+func (q Query) ComputePrefixScore(getImpact func(term string) uint8, completionImpact uint8) (score int) {
+	for i, clause := range q.Clauses {
 		clauseScore := 0
+		if i == len(q.Clauses)-1 && completionImpact > 0 {
+			clauseScore = q.GetCompletionWeight() * int(completionImpact)
+		}
 		for _, alternative := range clause {
 			clauseScore = max(clauseScore, alternative.computeScore(getImpact))
 		}
@@ -69,6 +91,9 @@ func (a Alternative) computeScore(getImpact func(term string) uint8) (score int)
 
 // CollectInitials returns the first bytes of the terms of a valid query.
 func (q Query) CollectInitials() (initials analyzer.Initials) {
+	if q.Prefix != "" {
+		initials.AddTerm(q.Prefix)
+	}
 	for _, clause := range q.Clauses {
 		for _, alternative := range clause {
 			for _, term := range alternative {

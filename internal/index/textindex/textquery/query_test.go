@@ -22,14 +22,14 @@ func TestScoreIsTheSumOfTheBestAlternatives(t *testing.T) {
 		{map[string]uint8{"vuitton": 3}, 0, 0},
 	} {
 		getImpact := func(term string) uint8 { return testCase.impacts[term] }
-		assert.Equal(t, testCase.expectedAny, Query{walletClauses, false}.ComputeScore(getImpact))
-		assert.Equal(t, testCase.expectedAll, Query{walletClauses, true}.ComputeScore(getImpact))
+		assert.Equal(t, testCase.expectedAny, Query{Clauses: walletClauses, RequiresAll: false}.ComputeScore(getImpact))
+		assert.Equal(t, testCase.expectedAll, Query{Clauses: walletClauses, RequiresAll: true}.ComputeScore(getImpact))
 		assert.Zero(t, Query{RequiresAll: true}.ComputeScore(getImpact))
 	}
 }
 
 func TestDecodeAcceptsOnlyAWholeEncoding(t *testing.T) {
-	query := Query{walletClauses, true}
+	query := Query{Clauses: walletClauses, RequiresAll: true}
 	encoding := query.AppendEncoding(nil)
 	decoded, err := Decode(encoding)
 	require.NoError(t, err)
