@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from conftest import STARTUP_TIMEOUT, Cluster, start_cluster
 
-from lagbound import UNCHANGED, Boost, Client, InvalidArgumentError, UnavailableError
+from lagbound import UNCHANGED, Boost, Client, InvalidArgumentError, Put, UnavailableError
 
 
 @pytest.fixture
@@ -106,3 +106,16 @@ def test_boosts_multiply_scores(text_cluster: Cluster) -> None:
         page = client.search([1, 0, 0, 0], boosts=boosts, consistency="strong")
     assert page.ids == ["b", "a"]
     assert list(page.scores) == pytest.approx([1.5 * 1.5 * 1.1, 1])
+
+
+def test_iteration_fails_if_a_limit_cuts_the_matches(text_cluster: Cluster) -> None:
+    with Client(text_cluster.http_addresses) as client:
+        client.write(Put(f"m{i}", fields={"title": f"sku{i}"}) for i in range(1000))
+
+        def count_records(prefix: str) -> int:
+            text_filter = {"$text": {"query": prefix, "prefix": True}}
+            return len(list(client.iterate_records(text_filter, consistency="strong")))
+
+        assert count_records("sku1") == 111
+        with pytest.raises(InvalidArgumentError, match="limit on completions"):
+            count_records("sku")

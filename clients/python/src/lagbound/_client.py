@@ -299,7 +299,10 @@ class Client(Updates):
         consistency: Consistency = "bounded",
         with_embedding: bool = False,
     ) -> Iterator[Record]:
-        """Yield every match. A record that does not change meanwhile appears exactly once."""
+        """Yield every match. A record that does not change meanwhile appears exactly once.
+
+        It raises InvalidArgumentError if a limit on completions or corrections cuts the matches.
+        """
         cursor = None
         while True:
             page = self.query(
@@ -311,6 +314,11 @@ class Client(Updates):
                 consistency=consistency,
                 with_embedding=with_embedding,
             )
+            if page.incomplete_terms:
+                raise InvalidArgumentError(
+                    "a limit on completions or corrections has cut the matches of $text; "
+                    "use a longer prefix, or page with query to accept that"
+                )
             yield from page
             if (cursor := page.next_cursor) is None:
                 return
