@@ -7,6 +7,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -31,7 +32,8 @@ type dispatcher struct {
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
 	callSize     *callSizeLimit
-	// embeddingSerial and isLookup are those of peerpb.WriteRequest.
+	// embeddingSerial, logicalTypes and isLookup are those of peerpb.WriteRequest.
+	logicalTypes    record.LogicalTypeTable
 	embeddingSerial uint32
 	isLookup        bool
 }
@@ -197,6 +199,7 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
 	message := &peerpb.WriteRequest{
 		Writes: make([]*peerpb.ShardWrite, len(batches)), EmbeddingSerial: new(d.embeddingSerial), IsLookup: d.isLookup,
+		LogicalTypes: []byte(d.logicalTypes),
 	}
 	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
 	maxBytes := min(peerpb.MaxShardWriteBytes, d.callSize.getBytes()/len(batches))

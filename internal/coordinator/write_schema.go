@@ -12,13 +12,18 @@ import (
 	"github.com/lagbound/lagbound/internal/base/version"
 )
 
+// setSchema describes to the leaders the schema that has encoded the operations.
+func (d *dispatcher) setSchema(schema *record.Schema) {
+	d.embeddingSerial, d.logicalTypes = schema.LastEmbeddingSerial, schema.GetLogicalTypeTable()
+}
+
 // encodeWithCurrentSchema is encodeOperations, repeated if the node's schema was stale.
 func (c *Coordinator) encodeWithCurrentSchema(
 	ctx context.Context, d *dispatcher, messages []*lagboundv1.Operation, size int,
 ) []operation {
 	schema := c.cluster.GetState().Schema
 	operations := encodeOperations(schema, messages, size)
-	d.embeddingSerial = schema.LastEmbeddingSerial
+	d.setSchema(schema)
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
 		return operations
@@ -31,7 +36,8 @@ func (c *Coordinator) encodeWithCurrentSchema(
 			}
 		}
 	} else if current.Version != schema.Version {
-		operations, d.embeddingSerial = encodeOperations(current, messages, size), current.LastEmbeddingSerial
+		operations = encodeOperations(current, messages, size)
+		d.setSchema(current)
 	}
 	return operations
 }
@@ -66,7 +72,7 @@ func (d *dispatcher) repeatOperations(
 			pending = append(pending, &repeated[i])
 		}
 	}
-	d.embeddingSerial = schema.LastEmbeddingSerial
+	d.setSchema(schema)
 	d.dispatch(ctx, pending, attempt{deadline: time.Now().Add(d.retryTimeout)})
 	return repeated
 }

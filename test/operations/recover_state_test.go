@@ -2,6 +2,8 @@ package operations
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/backup"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/internal/storage/store"
+	"google.golang.org/protobuf/proto"
 )
 
 // startInterruptedRestore returns a cluster that holds part of the 1,000 records of the backup in directory.
@@ -152,4 +156,52 @@ func TestRepeatOfAFinishedRecoverySucceeds(t *testing.T) {
 	c.waitForMetadataVoters()
 	lost[0].Kill()
 	requireFailure(t, "nothing to recover", buildRecoverArguments(survivor, lost[:1], "--accept-data-loss")...)
+}
+
+// W640. The survivor's disk from before the declarations gets the values and the tables that later writes have stored.
+func TestRecoverKeepsTheTypesOfLostFields(t *testing.T) {
+	t.Parallel()
+	c := startClusterToAlter(t)
+	survivor, lost := c.nodes[0], c.nodes[1:]
+	require.NoError(t, survivor.Stop(newContext(t)))
+	earlierDirectory := copyDataDirectory(t, survivor)
+	restartNodes(t, survivor)
+	values := map[string]*lagboundv1.Value{
+		"float64": client.Float64(4.5), "bool": client.Bool(true), "int64": client.Int64(7),
+		"timestamp": client.Timestamp(time.Unix(1_800_000_000, 0)), "geo_point": client.GeoPoint(52.52, 13.405),
+	}
+	typeNames := slices.Sorted(maps.Keys(values))
+	for _, typeName := range typeNames {
+		requireSuccess(t, "index", "add", typeName, typeName, "--endpoints", survivor.GRPCAddress)
+	}
+	request := &lagboundv1.WriteRequest{}
+	for i := range alteredRecordCount {
+		request.Operations = append(request.Operations, &lagboundv1.Operation{
+			Op: lagboundv1.OperationKind_OPERATION_KIND_PATCH, Id: fmt.Sprint("a", i), Fields: values,
+		})
+	}
+	c.writeAll(request)
+	c.requireHealthy(alteredRecordCount)
+	var fields record.Fields
+	tables := map[uint64]record.LogicalTypeTable{}
+	alterRecords(t, survivor, func(_ *store.Batch, state *store.ShardState, _ record.Key, stored *record.Record) {
+		fields, tables[state.ID] = slices.Clone(stored.Fields), state.LogicalTypes
+	})
+	c.Kill()
+	replaceDirectory(t, survivor.DataDirectory, earlierDirectory)
+	restartNodes(t, survivor)
+	alterRecords(t, survivor, func(batch *store.Batch, state *store.ShardState, key record.Key, stored *record.Record) {
+		stored.Fields, state.LogicalTypes = fields, tables[state.ID]
+		batch.SetRecord(key, stored)
+		batch.SetState(state)
+	})
+	restartNodes(t, survivor)
+	c.recoverWithout(survivor, lost...)
+
+	response, err := c.connectTo(survivor).client.Get(newContext(t), &lagboundv1.GetRequest{Id: "a0"})
+	require.NoError(t, err)
+	for i, typeName := range typeNames {
+		actual := response.Record.Fields[fmt.Sprint("recovered_field_", 4+i)]
+		require.True(t, proto.Equal(values[typeName], actual), "%s is %v", typeName, actual)
+	}
 }

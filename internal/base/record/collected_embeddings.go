@@ -33,9 +33,9 @@ func NeedsCollection(id PartID, types map[uint32]uint32) bool {
 
 // MergeTypes adds the results of CollectTypes in source to types.
 func MergeTypes(types, source map[uint32]uint32) {
-	dropCount := max(types[dropCountKey], source[dropCountKey])
-	maps.Copy(types, source)
-	types[dropCountKey] = dropCount
+	for key, code := range source {
+		types[key] = max(types[key], code)
+	}
 }
 
 // ListCollectedEmbeddings returns the embeddings in types in order of PartID, without names and metrics, and the

@@ -78,7 +78,7 @@ func (f Fields) All() iter.Seq2[FieldID, Value] {
 func (f Fields) CollectTypes(types map[uint32]uint32) {
 	for id, value := range f.All() {
 		if value.Type != Null {
-			types[uint32(id)] = uint32(value.Type)
+			types[uint32(id)] = max(types[uint32(id)], uint32(value.Type))
 		}
 	}
 }

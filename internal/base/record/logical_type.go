@@ -45,7 +45,7 @@ func (s *Schema) HasLogicalTypes() bool {
 		s.Text.Language != "" || len(s.Text.Synonyms) > 0
 }
 
-// textTypeCode stands for Text in the results of CollectTypes, which are otherwise FieldTypes.
+// textTypeCode stands for Text in the results of CollectTypes, in which the lower codes are FieldTypes.
 const textTypeCode = 4
 
 // CollectTypes is Fields.CollectTypes for the values in the TextPart, and for ListCollectedEmbeddings.
@@ -61,6 +61,8 @@ func (p Parts) CollectTypes(types map[uint32]uint32) {
 func GetCollectedTypeName(code uint32) string {
 	if code == textTypeCode {
 		return string(Text)
+	} else if code >= firstIntegerTypeCode {
+		return string(integerTypes[code-firstIntegerTypeCode])
 	}
 	return cmp.Or(FieldType(code), Int64).String()
 }

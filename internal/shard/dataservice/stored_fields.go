@@ -25,6 +25,7 @@ func (b *BackfillServer) ListStoredFields(
 	err := b.service.config.Store.WithView(func(view *store.View) error {
 		states, err := view.ListStates()
 		for _, state := range states {
+			state.LogicalTypes.CollectTypes(types)
 			if dropped := state.EmbeddingDrop.Dropped; dropped.Count > 0 {
 				response.DroppedEmbeddings = append(response.DroppedEmbeddings, dropped.Append(nil))
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/shard"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
@@ -12,6 +13,10 @@ import (
 
 // Write implements peerpb.DataServer.
 func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*peerpb.WriteResponse, error) {
+	logicalTypes := record.LogicalTypeTable(request.GetLogicalTypes())
+	if err := logicalTypes.Validate(); err != nil {
+		return nil, newMalformedError("logical_types", err)
+	}
 	writes := make([]*statemachine.Write, len(request.GetWrites()))
 	for i, write := range request.GetWrites() {
 		if err := checkOperationsSize(write.GetOperations()); err != nil {
@@ -44,7 +49,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		if refusal != nil {
 			response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
 		} else {
-			write.Deadline = deadline
+			write.Deadline, write.LogicalTypes = deadline, logicalTypes
 			proposals[i] = s.proposeWrite(replica, write, request.GetWrites()[i].GetElastic())
 		}
 	}

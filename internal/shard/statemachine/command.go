@@ -39,6 +39,8 @@ const (
 	updateKind
 	// activeJobsKind precedes Purge.EarlierActiveIDs, and then the job's own kind.
 	activeJobsKind
+	// logicalTypesKind precedes Header.LogicalTypes, which is no command.
+	logicalTypesKind
 )
 
 // Header carries the leader's observations, so that all replicas decide alike.
@@ -64,6 +66,8 @@ type Header struct {
 	UnixMicros uint64
 	// MarkerRetentionMillis is how long a deleted id keeps its source version. 0 keeps the shard's last one.
 	MarkerRetentionMillis uint64
+	// LogicalTypes, unless it is empty, extends the shard's table. Entries before Version6 omit it.
+	LogicalTypes record.LogicalTypeTable
 }
 
 // Command is one request in a log entry: *Write, *Purge, *DropEmbeddings, *Restore, *Recovery, *Split or *Checksum.
@@ -138,6 +142,9 @@ func EncodeEntry(header Header, commands []Command) []byte {
 	if header.ResultSeed != 0 && header.Version >= Version4 {
 		buffer = wire.AppendUvarints(append(buffer, resultSeedKind), header.ResultSeed)
 	}
+	if header.LogicalTypes != "" && version >= Version6 {
+		buffer = wire.AppendBytes(append(buffer, logicalTypesKind), []byte(header.LogicalTypes))
+	}
 	for _, command := range commands {
 		buffer = command.appendTo(buffer)
 	}
@@ -167,6 +174,8 @@ func decodeEntry(data []byte) (Header, []Command, error) {
 		switch decoder.ReadUint8() {
 		case resultSeedKind:
 			header.ResultSeed = decoder.ReadUvarint()
+		case logicalTypesKind:
+			header.LogicalTypes = record.LogicalTypeTable(decoder.ReadBytes())
 		case writeKind:
 			commands = append(commands, readWrite(&decoder))
 		case fullResultsWriteKind:

@@ -24,7 +24,7 @@ func (w *Write) TakeFirstOperations(count int) *Write {
 	}
 	// NewWrite has accepted these operations before.
 	part, _ := NewWrite(w.sliceEncoded(0, count), w.idempotencyKey, w.ordinals[:min(count, len(w.ordinals))])
-	part.Deadline, part.savesFullResults = w.Deadline, w.savesFullResults
+	part.Deadline, part.LogicalTypes, part.savesFullResults = w.Deadline, w.LogicalTypes, w.savesFullResults
 	part.hasSuccessors = w.hasSuccessors[:min(count, len(w.hasSuccessors))]
 	return part
 }

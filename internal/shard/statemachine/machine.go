@@ -129,6 +129,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 		}
 	}
 	t.header, t.state.AppliedIndex, t.entryTerm, t.entryFieldBytes = header, entry.Index, entry.Term, 0
+	t.state.LogicalTypes = t.state.LogicalTypes.Extend(header.LogicalTypes)
 	t.inferEpoch()
 	t.advanceBranch(commands)
 	t.advanceClock()

@@ -43,9 +43,10 @@ func PredictSplit(entry []byte, keyRange record.Range) (remaining record.Range, 
 	return keyRange, 0, err
 }
 
-// CollectFieldTypes calls record.Fields.CollectTypes for each operation in entry.
+// CollectFieldTypes calls record.Fields.CollectTypes for each operation in entry, and adds its Header.LogicalTypes.
 func CollectFieldTypes(entry []byte, types map[uint32]uint32) error {
-	_, commands, err := decodeEntry(entry)
+	header, commands, err := decodeEntry(entry)
+	header.LogicalTypes.CollectTypes(types)
 	for _, command := range commands {
 		if drop, isDrop := command.(*DropEmbeddings); isDrop {
 			drop.Dropped.CollectTypes(types)

@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -20,6 +21,37 @@ func TestCollectFieldTypesOmitsClearedFields(t *testing.T) {
 	types := map[uint32]uint32{}
 	require.NoError(t, statemachine.CollectFieldTypes(entry, types))
 	require.Equal(t, map[uint32]uint32{0: uint32(record.Int64), 5: uint32(record.Keyword)}, types)
+}
+
+func TestShardKeepsTheLongestTableOfLogicalTypes(t *testing.T) {
+	random, s, schema := rand.New(rand.NewPCG(1, 2)), newTestShard(t), &record.Schema{}
+	var tables []record.LogicalTypeTable
+	for id := range record.MaxFieldCount {
+		require.NoError(t, schema.AddField(fmt.Sprint("f", id), record.ListTypeNames()[random.IntN(len(record.ListTypeNames()))]))
+		tables = append(tables, schema.GetLogicalTypeTable())
+		require.NoError(t, tables[id].Validate())
+		// The next leader may have an earlier schema.
+		for _, s.header.LogicalTypes = range []record.LogicalTypeTable{tables[id], tables[random.IntN(id+1)]} {
+			s.header.Version = statemachine.Version6
+			s.write("", newDelete("a"))
+		}
+		require.Equal(t, tables[id], s.state.LogicalTypes)
+	}
+
+	s.header.LogicalTypes = s.state.LogicalTypes
+	types := map[uint32]uint32{}
+	require.NoError(t, statemachine.CollectFieldTypes(statemachine.EncodeEntry(s.header, nil), types))
+	for _, field := range schema.Fields {
+		if field.Type == record.Int64 {
+			record.Fields{}.Append(field.ID, record.NewInt64(1)).CollectTypes(types)
+			require.Equal(t, field.GetTypeName(), record.GetCollectedTypeName(types[uint32(field.ID)]))
+		}
+	}
+
+	s.header.Version = statemachine.Version5
+	clear(types)
+	require.NoError(t, statemachine.CollectFieldTypes(statemachine.EncodeEntry(s.header, nil), types))
+	require.Empty(t, types, "the previous release could not read the entry")
 }
 
 // The gaps of the missed leaderships add up to more than that of the recovery.

@@ -19,6 +19,8 @@ var errTermChanged = apierror.New(apierror.Unavailable, "the leader changed whil
 type Write struct {
 	// Deadline, unless zero, is the last time at which the leader may propose the write. It is not logged.
 	Deadline time.Time
+	// LogicalTypes is that of the schema which encoded the operations. The leader logs it in the Header if it is new.
+	LogicalTypes record.LogicalTypeTable
 
 	encoded        []byte
 	idempotencyKey []byte

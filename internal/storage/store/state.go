@@ -48,6 +48,8 @@ type ShardState struct {
 	VersionEpoch  uint64
 	EmbeddingDrop EmbeddingDrop
 	Markers       MarkerTable
+	// LogicalTypes covers the fields of the shard's values. Only log entries of version 6 extend it.
+	LogicalTypes record.LogicalTypeTable
 }
 
 // SplitEntry identifies a Raft log entry that split a shard.
@@ -111,6 +113,9 @@ type Purge struct {
 
 // failedCountTag starts the index and the FailedCount of a Purge that has one.
 const failedCountTag = 0x86
+
+// logicalTypesTag starts ShardState.LogicalTypes, unless that is empty.
+const logicalTypesTag = 0x87
 
 // NewShardState returns the state of an empty shard.
 func NewShardState(id uint64, keyRange record.Range) *ShardState {
@@ -189,6 +194,9 @@ func (s *ShardState) encodeWithoutEpochs() []byte {
 			buffer = wire.AppendUvarints(append(buffer, failedCountTag), uint64(i), purge.FailedCount)
 		}
 	}
+	if s.LogicalTypes != "" {
+		buffer = wire.AppendBytes(append(buffer, logicalTypesTag), []byte(s.LogicalTypes))
+	}
 	if s.VersionEpoch != 0 {
 		buffer = binary.BigEndian.AppendUint64(append(buffer, versionEpochTag), s.VersionEpoch)
 	}
@@ -238,6 +246,9 @@ func readShardState(decoder *wire.Decoder) (*ShardState, error) {
 		} else {
 			decoder.Fail()
 		}
+	}
+	if skipTag(decoder, logicalTypesTag) {
+		state.LogicalTypes = record.LogicalTypeTable(decoder.ReadBytes())
 	}
 	if skipTag(decoder, versionEpochTag) {
 		state.VersionEpoch = decoder.ReadUint64()
