@@ -16,6 +16,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/cli"
+	"github.com/lagbound/lagbound/internal/cli/backup"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
 
@@ -287,4 +288,20 @@ func TestCopyOfExistingRecordsIsRefusedDuringARestore(t *testing.T) {
 	_, err = c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b", RecordCount: 1})
 	require.NoError(t, err)
 	require.Len(t, readChanges(copying).Changes, 1)
+}
+
+func TestRestoreOfABuildingIndexKeepsTheOptionsOfTheCluster(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t, localcluster.Config{NodeCount: 1}, 1), t.TempDir()
+	c.requireSuccess("index add title text")
+	c.requireSuccess("backup " + directory)
+	c.requireSuccess("index add title text --weight 2")
+	storage, err := backup.OpenStorage(directory, backup.S3Config{})
+	require.NoError(t, err)
+	manifest, err := backup.ReadManifest(t.Context(), storage)
+	require.NoError(t, err)
+	manifest.BuildingFields = []string{"title"}
+	_, err = backup.Restore(t.Context(), backup.Config{Storage: storage, Client: c.client, Concurrency: 1}, manifest)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, c.getStatus().Schema.FieldOptions["title"].GetWeight())
 }

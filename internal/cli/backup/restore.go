@@ -87,9 +87,22 @@ func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
 	if err := restoreExpiry(ctx, config.Client, manifest); err != nil {
 		return fmt.Errorf("restore the expiry schedule: %w", err)
 	}
+	return restoreBuildingIndexes(ctx, config.Client, manifest)
+}
+
+func restoreBuildingIndexes(ctx context.Context, connection *client.Client, manifest *Manifest) error {
+	if len(manifest.BuildingFields) == 0 {
+		return nil
+	}
+	// AddIndex replaces a text field's options, which BeginRestore has settled.
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if err != nil {
+		return err
+	}
+	settings := newTextSettings(status)
 	for _, field := range manifest.BuildingFields {
-		options := manifest.Text.getField(field)
-		_, err := config.Client.AddIndex(ctx, &lagboundv1.AddIndexRequest{
+		options := settings.getField(field)
+		_, err := connection.AddIndex(ctx, &lagboundv1.AddIndexRequest{
 			Field: field, Type: manifest.Fields[field], Weight: options.Weight, MeanLength: options.MeanLength,
 		})
 		// The records matter more than an index that their source did not have either.
