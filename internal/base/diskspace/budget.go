@@ -145,6 +145,13 @@ func (b *Budget) GetSpareBytes(class Class) int64 {
 	return current.availableBytes - current.getMinimumBytes(class)
 }
 
+// GetSurplusBytes returns how much Maintenance may write without freeing any. That leaves a quarter of the
+// reserve for Raft entries, before IsExhausted is true.
+func (b *Budget) GetSurplusBytes() int64 {
+	current := b.measureUsage()
+	return current.availableBytes - b.getReserveTarget(current)*3/4
+}
+
 // GetHeadroomBytes returns the space that ClientWrites must leave.
 func (b *Budget) GetHeadroomBytes() int64 { return b.measureUsage().getMinimumBytes(ClientWrites) }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,13 +21,24 @@ func (s *Store) isSegmentPinned(segment datalog.Segment) bool {
 	})
 }
 
-// cleanSegment copies the live items and blobs of a segment, and retires it.
+// errPaused ends the scan of a segment between two commits.
+var errPaused = errors.New("the cleaner has paused")
+
+// cleanSegment copies the live items and blobs of a segment, and retires it. It returns early if the disk has no
+// space for the next commit. It also does once it has rewritten a segment's size of items for their blobs,
+// so that a checkpoint and the cleaner can free the earlier items. A later call resumes.
 func (s *Store) cleanSegment(segment datalog.Segment) error {
-	relocation := relocation{store: s, slot: datalog.GetSlot(segment.Number)}
-	if err := s.log.ScanFrames(segment, 0, relocation.addFrame); err != nil {
-		return err
+	relocation := relocation{store: s, segment: segment, slot: datalog.GetSlot(segment.Number)}
+	s.writer.mutex.Lock()
+	offset := s.writer.usage.get(relocation.slot).cleanedOffset
+	s.writer.mutex.Unlock()
+	err := s.log.ScanFrames(segment, offset, relocation.addFrame)
+	if err == nil {
+		err = relocation.commit()
 	}
-	if err := relocation.commit(); err != nil {
+	if errors.Is(err, errPaused) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	// Views older than a replacement read the entries that it is removing.
@@ -48,12 +60,24 @@ func (s *Store) cleanSegment(segment datalog.Segment) error {
 	return nil
 }
 
+// blobCopy counts relocated blobs, and the items that are rewritten with them.
+type blobCopy struct{ blobBytes, itemBytes int64 }
+
+func (c blobCopy) add(other blobCopy) blobCopy {
+	return blobCopy{c.blobBytes + other.blobBytes, c.itemBytes + other.itemBytes}
+}
+
 // relocation collects the keys that depend on one segment. A commit can only
 // inherit a dependency from the key's current item, so none appears afterwards.
 type relocation struct {
-	store *Store
-	slot  datalog.Slot
-	batch *Batch
+	store   *Store
+	segment datalog.Segment
+	slot    datalog.Slot
+	// frameOffset is that of the frame that is being scanned, and batchOffset that of the batch's first frame.
+	frameOffset, batchOffset uint64
+	// pending measures the batch, and committed the earlier ones.
+	pending, committed blobCopy
+	batch              *Batch
 	// size counts the batch's items and the blobs that its commit will read.
 	size    int
 	edit    edit
@@ -68,7 +92,7 @@ func (r *relocation) addFrame(frame *datalog.Frame) error {
 	if err := cmp.Or(s.ctx.Err(), r.edit.decode(frame.GetMetadata())); err != nil {
 		return err
 	}
-	r.entries = r.entries[:0]
+	r.entries, r.frameOffset = r.entries[:0], frame.Position.Offset
 	written := slices.DeleteFunc(r.edit.updates, func(change update) bool { return change.next == 0 })
 	s.directoryMutex.RLock()
 	s.directory.Prefetch(len(written), func(i int) uint64 { return written[i].hash })
@@ -104,7 +128,7 @@ func (r *relocation) addFrame(frame *datalog.Frame) error {
 
 func (r *relocation) addItem(data []byte, location datalog.Location) error {
 	if r.batch == nil {
-		r.batch = r.store.NewBatch()
+		r.batch, r.batchOffset = r.store.NewBatch(), r.frameOffset
 		r.batch.isRelocation, r.batch.sourceSlot = true, r.slot
 	}
 	var stored item
@@ -113,10 +137,14 @@ func (r *relocation) addItem(data []byte, location datalog.Location) error {
 	}
 	if r.size += len(data); stored.dependsOn(r.slot) {
 		r.batch.getWrite(stored.key).previous = stored
+		blobBytes := 0
 		for blob := range stored.parts.all() {
 			if r.batch.relocatesBlob(&blob) {
-				r.size += int(blob.pointer.Size)
+				blobBytes += int(blob.pointer.Size)
 			}
+		}
+		if r.size += blobBytes; blobBytes > 0 {
+			r.pending = r.pending.add(blobCopy{int64(blobBytes), getItemBytes(location)})
 		}
 	}
 	if r.size >= relocationBytes {
@@ -125,11 +153,36 @@ func (r *relocation) addItem(data []byte, location datalog.Location) error {
 	return nil
 }
 
+// checkSpace saves the progress and returns errPaused unless the batch may be committed.
+func (r *relocation) checkSpace() error {
+	s := r.store
+	space := s.measureCleanerSpace()
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	usage := s.writer.usage.get(r.slot)
+	measured := *usage
+	if total := r.committed.add(r.pending); total.blobBytes > 0 {
+		measured.itemRatio = float64(total.itemBytes) / float64(total.blobBytes)
+		measured.blobBytes = max(measured.blobBytes, r.pending.blobBytes) // It is an estimate.
+	}
+	if r.committed.itemBytes < int64(s.config.SegmentBytes) && space.allowsCopy(r.segment, measured.estimateCopyBytes()) {
+		return nil
+	}
+	measured.cleanedOffset = r.batchOffset
+	*usage = measured
+	return errPaused
+}
+
 func (r *relocation) commit() error {
 	batch := r.batch
 	if r.batch, r.size = nil, 0; batch == nil || len(batch.writes) == 0 {
 		return nil
 	}
+	if err := r.checkSpace(); err != nil {
+		batch.release()
+		return err
+	}
+	r.committed, r.pending = r.committed.add(r.pending), blobCopy{}
 	failpoint.Reach("store/before-relocate")
 	return batch.Commit()
 }

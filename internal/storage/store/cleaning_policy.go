@@ -39,22 +39,23 @@ type segmentPool struct {
 	// garbageRatio is the pool's limit, and baseRatio the share from which that is derived.
 	garbageRatio, baseRatio float64
 	liveBytes               float64
+	// copyBytes is what the cleaner would write for all segments.
+	copyBytes float64
 	// The other fields cover only the segments that may be cleaned.
 	garbageBytes float64
-	sparsest     datalog.Segment
-	// lowestRatio is the live share of sparsest, or 1 without one.
+	// sparsest and smallSegments hold only segments for whose copy the disk has space.
+	sparsest datalog.Segment
+	// lowestRatio is the copy's share of the copy and the garbage of sparsest, or 1 without one.
 	lowestRatio   float64
 	smallSegments []datalog.Segment
 }
 
-func (p *segmentPool) add(segment datalog.Segment, liveBytes, framingBytes float64, isCleanable bool) {
-	p.liveBytes += liveBytes
-	if !isCleanable {
-		return
-	}
-	size := float64(segment.GetDiskBytes()) - framingBytes
-	p.garbageBytes += max(size-liveBytes, 0)
-	if ratio := liveBytes / max(size, 1); ratio < p.lowestRatio {
+// addCleanable counts the garbage of a segment, and makes it a candidate if hasSpace.
+func (p *segmentPool) addCleanable(segment datalog.Segment, usage *segmentUsage, hasSpace bool) {
+	garbageBytes := max(float64(int64(segment.GetDiskBytes())-usage.framingBytes-usage.getLiveBytes()), 0)
+	p.garbageBytes += garbageBytes
+	copyBytes := usage.estimateCopyBytes()
+	if ratio := copyBytes / max(copyBytes+garbageBytes, 1); ratio < p.lowestRatio && hasSpace {
 		p.sparsest, p.lowestRatio = segment, ratio
 	}
 }
@@ -64,11 +65,11 @@ func (p *segmentPool) needsCleaning(isShortage bool) bool {
 	if isShortage {
 		allowedRatio = shortageGarbageRatio
 	}
-	return p.lowestRatio < sparseRatio || p.garbageBytes > allowedRatio*p.liveBytes && p.lowestRatio < 1/(1+allowedRatio)
+	return p.lowestRatio < sparseRatio || p.garbageBytes > allowedRatio*p.copyBytes && p.lowestRatio < 1/(1+allowedRatio)
 }
 
 func (p *segmentPool) isBehind(segmentBytes uint64) bool {
-	return p.garbageBytes > (p.garbageRatio+behindFactor*p.baseRatio)*p.liveBytes+float64(behindSegmentCount*segmentBytes)
+	return p.garbageBytes > (p.garbageRatio+behindFactor*p.baseRatio)*p.copyBytes+float64(behindSegmentCount*segmentBytes)
 }
 
 // isCleanableLocked excludes the segments that recovery replays, or that hold staged records or uncommitted blobs.
@@ -87,7 +88,7 @@ func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
 func (s *Store) measurePools() (main, blobs *segmentPool) {
 	main = &segmentPool{garbageRatio: mainGarbageRatio, baseRatio: mainGarbageRatio, lowestRatio: 1}
 	blobs = &segmentPool{baseRatio: blobGarbageRatio, lowestRatio: 1}
-	sources := s.listRetainedSources()
+	sources, space := s.listRetainedSources(), s.measureCleanerSpace()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	retained := s.listChangeSlotsLocked()
@@ -96,10 +97,14 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		if segment.Stream == datalog.MainStream {
 			pool = main
 		}
-		isCleanable := retained[slot] == nil && s.isCleanableLocked(segment) &&
-			!slices.Contains(sources, segment.SourceNumber)
-		pool.add(segment, float64(s.writer.usage.getLiveBytes(slot)), float64(s.writer.usage.getFramingBytes(slot)), isCleanable)
-		if isCleanable && segment.IsSmall(s.config.SegmentBytes) {
+		usage := cmp.Or(s.writer.usage[slot], &segmentUsage{})
+		pool.liveBytes += float64(usage.getLiveBytes())
+		pool.copyBytes += usage.estimateCopyBytes()
+		if retained[slot] != nil || !s.isCleanableLocked(segment) || slices.Contains(sources, segment.SourceNumber) {
+			continue
+		}
+		hasSpace := space.allowsCopy(segment, usage.estimateCopyBytes())
+		if pool.addCleanable(segment, usage, hasSpace); hasSpace && segment.IsSmall(s.config.SegmentBytes) {
 			pool.smallSegments = append(pool.smallSegments, segment)
 		}
 	}
@@ -127,10 +132,9 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bo
 	pool := selectPool(true, main, blobs)
 	if pool == nil || !s.exceedsSpareSpace(main.garbageBytes+blobs.garbageBytes) {
 		selected, exists = selectSmallSegment(main, blobs)
-		isShortage = exists && s.isDiskFull()
-		return selected, exists && (!isShortage || s.canCopyOnFullDisk(float64(selected.GetDiskBytes()))), isShortage
+		return selected, exists, exists && s.isDiskFull()
 	}
-	return pool.sparsest, s.canCopyOnFullDisk(pool.lowestRatio * float64(pool.sparsest.GetDiskBytes())), true
+	return pool.sparsest, true, true
 }
 
 // selectSmallSegment returns the smallest segment of a pool that has too many small ones.
@@ -161,11 +165,23 @@ func (s *Store) exceedsSpareSpace(byteCount float64) bool {
 	return s.isDiskFull() || s.config.GetSpareBytes != nil && byteCount > float64(s.config.GetSpareBytes())
 }
 
-// canCopyOnFullDisk allows one segment's copy at a time, because a snapshot may keep retired
-// segments for long. A copy that ran out of space could never free its segment.
-func (s *Store) canCopyOnFullDisk(liveBytes float64) bool {
-	// A copy also rewrites the item of each blob.
+// cleanerSpace holds the results of Config.GetAvailableBytes and Config.GetSurplusBytes.
+type cleanerSpace struct{ availableBytes, surplusBytes float64 }
+
+// measureCleanerSpace allows one segment's copy at a time on a full disk, because a snapshot may keep retired
+// segments for long.
+func (s *Store) measureCleanerSpace() cleanerSpace {
+	if s.isDiskFull() && slices.ContainsFunc(s.log.ListSegments(), datalog.Segment.IsRetired) {
+		return cleanerSpace{}
+	}
+	return cleanerSpace{float64(s.config.GetAvailableBytes()), float64(s.config.GetSurplusBytes())}
+}
+
+// allowsCopy reports whether the cleaner may make its next commit for a segment, of which copyBytes remain to be
+// written. A copy may use the reserve only if it fits whole, and frees at least as much as it writes.
+func (c cleanerSpace) allowsCopy(segment datalog.Segment, copyBytes float64) bool {
+	// This covers the framing, and the excess of a commit over relocationBytes.
 	const overheadFactor = 1.5
-	return liveBytes == 0 || overheadFactor*liveBytes < float64(s.config.GetAvailableBytes()) &&
-		!slices.ContainsFunc(s.log.ListSegments(), datalog.Segment.IsRetired)
+	return copyBytes == 0 || overheadFactor*relocationBytes < c.surplusBytes ||
+		copyBytes <= float64(segment.GetDiskBytes()) && overheadFactor*copyBytes < c.availableBytes
 }

@@ -58,8 +58,9 @@ type Config struct {
 	IsDiskFull func() bool
 	// GetSpareBytes, which may be nil, returns the space for client writes. The cleaner keeps the garbage below it.
 	GetSpareBytes func() int64
-	// GetAvailableBytes is required with either. The cleaner starts no copy that exceeds its result.
-	GetAvailableBytes func() int64
+	// GetAvailableBytes returns all space that the store can use, and GetSurplusBytes the part that deletes do not
+	// need. The cleaner exceeds the latter only for a copy that frees at least what it writes. Nil means no limit.
+	GetAvailableBytes, GetSurplusBytes func() int64
 	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
 	SetCheckpointBytes func(int64)
 	// ListSourceFiles, which may be nil, returns the SourceLocation.FileNumber of each file that its writer still keeps.
@@ -116,6 +117,12 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = min(cmp.Or(config.SegmentBytes, math.MaxUint64),
 		failpoint.Vary[uint64](datalog.MaxSegmentBytes, 16<<10))
+	if config.GetAvailableBytes == nil {
+		config.GetAvailableBytes = func() int64 { return math.MaxInt64 }
+	}
+	if config.GetSurplusBytes == nil {
+		config.GetSurplusBytes = config.GetAvailableBytes
+	}
 	config.BulkFS = cmp.Or(config.BulkFS, config.FS)
 	config.Budget = cmp.Or(config.Budget, memory.NewBudget("store memory", defaultBudgetBytes))
 	s := &Store{config: config, current: version{undo: &undoNode{}}, maxInlineBytes: failpoint.Vary(maxInlinePartBytes, 1)}

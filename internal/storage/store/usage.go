@@ -13,6 +13,10 @@ type segmentUsage struct {
 	itemBytes, blobBytes int64
 	// framingBytes is what the frames of relocated blobs add to them, which another copy would not free. It is not stored.
 	framingBytes int64
+	// The cleaner sets these when it pauses in the segment, and they are not stored. cleanedOffset is that of the
+	// frame at which it resumes, and itemRatio the bytes of items that it has rewritten for each byte of blobs.
+	cleanedOffset uint64
+	itemRatio     float64
 	// sampleHashes holds the hashes of the segment's blobSamples, outside the replaced ranges.
 	sampleHashes []uint64
 	// lastSequences holds the segment's blobUses by shard ID.
@@ -35,18 +39,11 @@ func (u segmentUsages) get(slot datalog.Slot) *segmentUsage {
 	return usage
 }
 
-func (u segmentUsages) getLiveBytes(slot datalog.Slot) int64 {
-	if usage := u[slot]; usage != nil {
-		return usage.itemBytes + max(usage.blobBytes, 0)
-	}
-	return 0
-}
+func (u *segmentUsage) getLiveBytes() int64 { return u.itemBytes + max(u.blobBytes, 0) }
 
-func (u segmentUsages) getFramingBytes(slot datalog.Slot) int64 {
-	if usage := u[slot]; usage != nil {
-		return usage.framingBytes
-	}
-	return 0
+// estimateCopyBytes returns what the cleaner must write to empty the segment. A blob moves together with its item.
+func (u *segmentUsage) estimateCopyBytes() float64 {
+	return float64(u.getLiveBytes()) + u.itemRatio*float64(max(u.blobBytes, 0))
 }
 
 func (u segmentUsages) addBlobs(sizes map[datalog.Slot]int64, samples []blobSample) {
