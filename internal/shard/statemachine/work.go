@@ -7,6 +7,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/capacity"
 	"github.com/lagbound/lagbound/internal/index/fieldindex"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
@@ -41,7 +42,7 @@ func getWrite(command Command) *Write {
 
 // sumValueCosts returns the memory of the values in operations, and the work of the components that index their parts.
 func sumValueCosts(operations []record.Operation) (cost admission.Cost) {
-	textBytes := 0
+	textBytes, analyzedBytes := 0, 0
 	for i := range operations {
 		for _, value := range operations[i].Fields.All() {
 			cost.MemoryBytes += uint64(fieldindex.GetValueCost(value))
@@ -51,10 +52,20 @@ func sumValueCosts(operations []record.Operation) (cost admission.Cost) {
 			cost.Work[admission.GraphWork] += computeGraphWork(id, value)
 		}
 		textBytes += len(operations[i].Parts.GetText())
+		analyzedBytes += countAnalyzedBytes(operations[i].Parts.GetText())
 	}
 	cost.MemoryBytes += capacity.EstimateTextBytes(textBytes)
-	cost.Work[admission.TextWork] = admission.ComputeTextWork(textBytes)
+	cost.Work[admission.TextWork] = admission.ComputeTextWork(analyzedBytes)
 	return cost
+}
+
+// countAnalyzedBytes returns the size of a record.TextPart after normalization, in which a character may grow elevenfold.
+func countAnalyzedBytes(texts record.Fields) int {
+	count := len(texts)
+	for _, value := range texts.All() {
+		count += analyzer.CountAddedBytes(value.Keyword)
+	}
+	return count
 }
 
 func computeGraphWork(id record.PartID, value []byte) uint64 {
@@ -150,9 +161,11 @@ func (e *estimator) readAndAddOperation(operation *record.Operation) error {
 		if err != nil {
 			return err
 		}
-		keptBytes := len(record.Fields(nil).AppendPatched(text, operation.Parts.GetText())) - len(operation.Parts.GetText())
-		e.keptTextBytes, e.entryFieldBytes = e.keptTextBytes+max(keptBytes, 0), e.entryFieldBytes+len(text)
-		e.DiskBytes += uint64(max(keptBytes, 0))
+		patch := operation.Parts.GetText()
+		patched := record.Fields(nil).AppendPatched(text, patch)
+		e.keptTextBytes += max(countAnalyzedBytes(patched)-countAnalyzedBytes(patch), 0)
+		e.entryFieldBytes += len(text)
+		e.DiskBytes += uint64(max(len(patched)-len(patch), 0))
 	}
 	var stored record.Record
 	if !e.isNarrow {

@@ -123,3 +123,17 @@ func TestEveryIndexedPartIsCharged(t *testing.T) {
 	require.Equal(t, admission.ComputeGraphWork(256+1024), cost.Work[admission.GraphWork])
 	require.Equal(t, 2*(admission.ComputeWeight(false, true, 0)-plainWeight), cost.Weight-plainWeight)
 }
+
+func TestTextIsChargedByItsNormalizedSize(t *testing.T) {
+	shard, put := newTestShard(t), newTextOperation(record.Put, 3, 0)
+	for character, normalizedBytes := range map[string]int{"a": 1, "é": 3, "東": 3, "㌴": 18, "\ufdfa": 33} {
+		texts := record.Fields{}.Append(3, record.NewKeyword(strings.Repeat(character, 3200)))
+		put.Parts = record.Parts{}.Append(record.TextPart, texts)
+		shard.write("", put)
+		for _, operation := range []record.Operation{put, newTextOperation(record.Patch, 4, 1)} {
+			cost, err := statemachine.EstimateCost(machinetest.NewWrite(t, "", operation), machinetest.Schema, shard.store, false)
+			require.NoError(t, err)
+			require.InDelta(t, admission.ComputeTextWork(3200*normalizedBytes), cost.Work[admission.TextWork], 2, character)
+		}
+	}
+}

@@ -216,3 +216,13 @@ func isReadingAid(base, mark rune) bool {
 	return unicode.In(base, unicode.Arabic, unicode.Hebrew) ||
 		(mark == combiningGrave || mark == combiningAcute) && strings.ContainsRune("аеиоуыэюяіє", base)
 }
+
+// CountAddedBytes returns by how much the decomposition of text exceeds it. The time of an analysis follows their sum.
+func CountAddedBytes(text []byte) (count int) {
+	for text = text[findNonASCII(text):]; len(text) > 0; text = text[findNonASCII(text):] {
+		properties := norm.NFKD.Properties(text)
+		size := max(1, properties.Size())
+		count, text = count+max(0, len(properties.Decomposition())-size), text[size:]
+	}
+	return count
+}
