@@ -64,8 +64,9 @@ The other five languages split at most one pair. These attempts failed:
 
 ## The upgrade
 
-A node of 0.6.0 knows only version 1, so a cluster keeps that until the finalization. The leader of the metadata then starts an ordinary rebuild, if every node has room for 1.5 times its
-text index. Nobody has asked for that build, so it yields: a request for another index cancels it, and so does a node that runs out of memory. A change of the synonyms neither starts nor stops it.
+A node of 0.6.0 knows only version 1, so a cluster keeps that until the finalization. The leader of the metadata then plans an ordinary replacement, which a node without the memory
+suspends. Its estimate multiplies the present index by the ratio of the postings that both analyzers give 128 texts. A change of the synonyms neither starts nor stops the build.
+Our first version had the leader wait for room on every node, and abandon a blocked build. That duplicated the suspension, and is gone.
 The sample of words remains for indexes of version 1, which a full node may keep for good.
 
 Synonyms that version 1 accepts stay valid, although version 2 may split a phrase into more terms. Otherwise a backup of 0.6.0 could fail to restore.

@@ -35,9 +35,9 @@ func appendTextDefinitions(definitions []component.Definition, schema *record.Sc
 	return definitions
 }
 
-// EstimateTextIndex returns the memory of another text index that is as large as the one which answers reads, and what
-// is free for it. That includes the memory of an unfinished one, which it replaces.
-func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availableBytes int64, err error) {
+// EstimateTextIndex returns the memory of another text index with growth times the postings of the one which answers
+// reads, and what is free for it. That includes the memory of an unfinished one, which it replaces.
+func (x *Index) EstimateTextIndex(schema *record.Schema, growth float64) (requiredBytes, availableBytes int64, err error) {
 	limits := x.GetStats().Limits
 	fieldCount := 0
 	for _, textIndex := range schema.ListTextIndexes() {
@@ -54,7 +54,7 @@ func (x *Index) EstimateTextIndex(schema *record.Schema) (requiredBytes, availab
 			size := footprint.EstimateArrayBytes(x.table.GetRowLimit(), 0) + footprint.ValueBytes + footprint.RebuildBytes -
 				footprint.FreeValueBytes
 			if schema.Text.Index != nil && m.ID == schema.Text.Index.ID {
-				requiredBytes = max(requiredBytes, size)
+				requiredBytes = max(requiredBytes, size+int64((growth-1)*float64(footprint.LiveValueBytes)))
 			} else {
 				limits.KeywordBytesAvailable += size
 			}

@@ -197,9 +197,10 @@ func TestFullNodeKeepsItsTextIndexUntilTheRebuildFits(t *testing.T) {
 	c.fillWithText(rand.New(rand.NewPCG(1, 1)), 0)
 	c.restartNode(c.GetNodes()[0], currentBinary)
 	c.waitUntil("status says why the index stays", func() bool {
-		return strings.Contains(strings.Join(c.getStatus().Warnings, ""), "the text index keeps the analyzer of an earlier release")
+		return strings.Contains(strings.Join(c.getStatus().Warnings, ""), "the index backfill on node n1 is waiting")
 	})
 	c.requireAllTextsMatch()
+	c.restartNode(c.GetNodes()[0], currentBinary)
 	c.requireResponse("PUT", "/v1/text", object{"language": "en", "synonyms": [][]string{{"coat", "parka"}}})
 	c.requireWordCount(int(c.getStatus().RecordCount), "parka")
 
@@ -208,7 +209,11 @@ func TestFullNodeKeepsItsTextIndexUntilTheRebuildFits(t *testing.T) {
 		status, _ := c.sendJSON("PUT", "/v1/indexes/sold", object{"type": "bool"})
 		return status == 200
 	})
-	c.waitForIndexes()
+	c.waitUntil("that index is ready", func() bool {
+		status, _ := c.sendJSON("POST", "/v1/count", object{"filter": object{"sold": true}})
+		return status == 200
+	})
+	c.writeOperations(newPut("new", object{"title": "coat"}))
 	require.False(t, c.findsListedSize())
 
 	c.requireSuccess(`purge --wait --filter {"price":{"lt":90}}`)

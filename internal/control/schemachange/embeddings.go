@@ -9,7 +9,6 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
-	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -27,7 +26,6 @@ func (m *Manager) AddEmbedding(ctx context.Context, embedding record.EmbeddingSp
 		if _, isDeclared := state.Schema.FindEmbedding(embedding.Name); isDeclared {
 			return metadata.CheckEmbeddings(state.Schema, []record.EmbeddingSpec{embedding}, "the request")
 		}
-		textschema.CancelUpgrade(state.Schema)
 		previous := state.Clone()
 		added, err := state.Schema.AddEmbedding(embedding)
 		if err != nil {

@@ -49,7 +49,6 @@ type Manager struct {
 func NewManager(metadata Cluster, router *routing.Router, logger *slog.Logger) *Manager {
 	manager := &Manager{cluster: metadata, router: router, logger: logger, tasks: concurrent.NewGroup()}
 	manager.tasks.Start(manager.superviseBackfills)
-	manager.tasks.Start(manager.superviseTextUpgrade)
 	return manager
 }
 
@@ -87,7 +86,6 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 		if err != nil || wasDeclared && !schema.Dropped.Contains(field.ID) {
 			return err
 		}
-		textschema.CancelUpgrade(schema)
 		if err := m.checkBuildLimit(ctx, state); err != nil {
 			return err
 		}
@@ -122,6 +120,7 @@ func declareField(schema *record.Schema, name, typeName string) (record.Field, e
 func (m *Manager) checkMemory(ctx context.Context, state *metadata.State, field record.Field) error {
 	request := &peerpb.EstimateFieldRequest{
 		FieldId: uint32(field.ID), FieldType: uint32(field.Type), IsText: field.LogicalType == record.Text,
+		TextAnalyzer: state.Schema.Text.Analyzer,
 	}
 	subject := fmt.Sprintf("an index on %q", field.Name)
 	if request.IsText {
@@ -198,9 +197,6 @@ func (m *Manager) DropIndex(ctx context.Context, name string) error {
 				return apierror.New(apierror.InvalidArgument,
 					"%s %d uses the index on %q; wait for it or cancel it", job.GetKind(), job.ID, name)
 			}
-		}
-		if field.LogicalType == record.Text {
-			textschema.CancelUpgrade(state.Schema)
 		}
 		state.Schema.Dropped |= record.NewFieldSet(field.ID)
 		state.Schema.Building &^= record.NewFieldSet(field.ID)

@@ -114,7 +114,13 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 	var firstPolledAt time.Time
 	for concurrent.WaitForTick(ctx, pollInterval) {
 		polled := m.cluster.GetState()
-		if polled == nil || !polled.Schema.IsBuilding() || !m.cluster.IsLeader() {
+		if polled == nil || !m.cluster.IsLeader() {
+			continue
+		}
+		if textschema.NeedsUpgrade(polled.Schema, polled.GetClusterVersion()) {
+			m.upgradeTextIndex(ctx)
+		}
+		if !polled.Schema.IsBuilding() {
 			continue
 		}
 		if polled.Schema.HasDroppedTextFields() && polled.CheckActive(version.OmittedTextFields) == nil {
@@ -206,7 +212,7 @@ func (m *Manager) DescribeIndexes(
 			warnings = append(warnings, cluster.DescribeBlockedBackfill(node.Name, reason))
 		}
 	}
-	return indexes, append(warnings, m.listUpgradeWarnings(ctx, state)...)
+	return indexes, warnings
 }
 
 func (r reports) computeProgress(id record.FieldID) float64 {

@@ -72,6 +72,18 @@ func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) er
 	})
 }
 
+// upgradeTextIndex starts the replacement of a text index that has an outdated analyzer. A node that lacks the memory
+// suspends its build, as for any replacement.
+func (m *Manager) upgradeTextIndex(ctx context.Context) {
+	err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
+		textschema.PlanUpgrade(state.Schema, state.GetClusterVersion())
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		m.logger.Warn("could not start the rebuild of the text index with the latest analyzer", "error", err)
+	}
+}
+
 func newBuildLimitError() error {
 	return apierror.NewOverloaded(time.Second, "another index is being built, and the limit is one at a time")
 }

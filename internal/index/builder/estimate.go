@@ -92,9 +92,6 @@ func (b *Builder) EstimateField(field record.Field) (requiredBytes, availableByt
 	if err != nil {
 		return 0, 0, err
 	}
-	if field.LogicalType == record.Text {
-		return current.EstimateTextIndex(b.GetSchema())
-	}
 	columnBytes, err := current.EstimateFieldBytes(field.Type)
 	if err != nil {
 		return 0, 0, err

@@ -122,7 +122,7 @@ func TestTextIndexAnswersWhileItsReplacementDoesNotFit(t *testing.T) {
 	node.waitForMatches(ready.Text.Index, recordCount)
 	node.waitUntilBackfillBlocked()
 	node.waitForMatches(ready.Text.Index, recordCount)
-	requiredBytes, availableBytes, err := node.builder.EstimateField(ready.Fields[titleField])
+	requiredBytes, availableBytes, err := node.builder.EstimateTextIndex(ready.Text.Analyzer)
 	require.NoError(t, err)
 	require.Greater(t, requiredBytes, availableBytes)
 
@@ -136,4 +136,22 @@ func TestTextIndexAnswersWhileItsReplacementDoesNotFit(t *testing.T) {
 
 	node.applyInBatches(newDeletes(100, recordCount))
 	node.waitForMatches(building.Text.NextIndex, 100)
+}
+
+func TestEstimateOfAReplacementCountsItsWordTerms(t *testing.T) {
+	node := startTextNode(t, vfs.NewMem(), newTextSchema(t), 64<<20)
+	defer node.close()
+	puts := newTitlePuts(3000, 0)
+	for i := range puts {
+		puts[i].Parts = newTitleParts("running shoes with painted laces")
+	}
+	node.applyInBatches(puts)
+	node.waitUntilIndexed()
+	requiredBytes := map[string]int64{}
+	for _, name := range []string{"", "en@1", "none@2", "en@2"} {
+		var err error
+		requiredBytes[name], _, err = node.builder.EstimateTextIndex(name)
+		require.NoError(t, err)
+	}
+	require.Greater(t, requiredBytes["en@2"], max(requiredBytes[""], requiredBytes["en@1"], requiredBytes["none@2"]))
 }

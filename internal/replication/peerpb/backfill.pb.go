@@ -353,8 +353,10 @@ type EstimateFieldRequest struct {
 	FieldId uint32                 `protobuf:"varint,1,opt,name=field_id,json=fieldId,proto3" json:"field_id,omitempty"`
 	// A record.FieldType.
 	FieldType uint32 `protobuf:"varint,2,opt,name=field_type,json=fieldType,proto3" json:"field_type,omitempty"`
-	// Asks instead for another text index of the size of the present one.
-	IsText        bool `protobuf:"varint,30,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	// Asks instead for another text index of the present one's texts.
+	IsText bool `protobuf:"varint,30,opt,name=is_text,json=isText,proto3" json:"is_text,omitempty"`
+	// The record.TextIndex.Analyzer of that index.
+	TextAnalyzer  string `protobuf:"bytes,31,opt,name=text_analyzer,json=textAnalyzer,proto3" json:"text_analyzer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *EstimateFieldRequest) GetIsText() bool {
 		return x.IsText
 	}
 	return false
+}
+
+func (x *EstimateFieldRequest) GetTextAnalyzer() string {
+	if x != nil {
+		return x.TextAnalyzer
+	}
+	return ""
 }
 
 type EstimateFieldResponse struct {
@@ -582,12 +591,13 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12'\n" +
-	"\x0frecord_capacity\x18\x04 \x01(\x04R\x0erecordCapacity\"i\n" +
+	"\x0frecord_capacity\x18\x04 \x01(\x04R\x0erecordCapacity\"\x8e\x01\n" +
 	"\x14EstimateFieldRequest\x12\x19\n" +
 	"\bfield_id\x18\x01 \x01(\rR\afieldId\x12\x1d\n" +
 	"\n" +
 	"field_type\x18\x02 \x01(\rR\tfieldType\x12\x17\n" +
-	"\ais_text\x18\x1e \x01(\bR\x06isText\"g\n" +
+	"\ais_text\x18\x1e \x01(\bR\x06isText\x12#\n" +
+	"\rtext_analyzer\x18\x1f \x01(\tR\ftextAnalyzer\"g\n" +
 	"\x15EstimateFieldResponse\x12%\n" +
 	"\x0erequired_bytes\x18\x01 \x01(\x03R\rrequiredBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x03R\x0eavailableBytes\"\x19\n" +

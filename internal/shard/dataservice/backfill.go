@@ -44,11 +44,14 @@ func (b *BackfillServer) EstimateField(
 	if data == nil {
 		return nil, apierror.From(builder.ErrNotLoaded, apierror.Unavailable)
 	}
-	field := record.Field{ID: record.FieldID(request.GetFieldId()), Type: record.FieldType(request.GetFieldType())}
+	var requiredBytes, availableBytes int64
+	var err error
 	if request.GetIsText() {
-		field.LogicalType = record.Text
+		requiredBytes, availableBytes, err = data.Builder.EstimateTextIndex(request.GetTextAnalyzer())
+	} else {
+		field := record.Field{ID: record.FieldID(request.GetFieldId()), Type: record.FieldType(request.GetFieldType())}
+		requiredBytes, availableBytes, err = data.Builder.EstimateField(field)
 	}
-	requiredBytes, availableBytes, err := data.Builder.EstimateField(field)
 	if err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}

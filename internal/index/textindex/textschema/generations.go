@@ -100,23 +100,10 @@ func NeedsUpgrade(schema *record.Schema, clusterVersion version.Version) bool {
 		schema.Text.Index.Analyzer != getLatestName(schema.Text.Language, clusterVersion)
 }
 
-// StartUpgrade plans the build that NeedsUpgrade calls for.
-func StartUpgrade(schema *record.Schema, clusterVersion version.Version) {
-	schema.Text.Analyzer = getLatestName(schema.Text.Language, clusterVersion)
-	schema.PlanTextIndex()
-}
-
-// IsUpgrading reports whether a text index is being built only for the version of its analyzer.
-func IsUpgrading(schema *record.Schema) bool {
-	present, next := schema.Text.Index, schema.Text.NextIndex
-	return present != nil && next != nil && hasLanguage(present, schema.Text.Language) &&
-		slices.Equal(present.ListFields(), next.Fields)
-}
-
-// CancelUpgrade abandons the build for which IsUpgrading is true, if there is one.
-func CancelUpgrade(schema *record.Schema) {
-	if IsUpgrading(schema) {
-		schema.Text.Analyzer = schema.Text.Index.Analyzer
+// PlanUpgrade plans the build that NeedsUpgrade calls for, if it does.
+func PlanUpgrade(schema *record.Schema, clusterVersion version.Version) {
+	if NeedsUpgrade(schema, clusterVersion) {
+		schema.Text.Analyzer = getLatestName(schema.Text.Language, clusterVersion)
 		schema.PlanTextIndex()
 	}
 }

@@ -43,21 +43,18 @@ func TestAnalyzerIsUpgradedOnlyAfterTheFinalization(t *testing.T) {
 		// Synonyms neither start nor abandon the build.
 		require.NoError(t, changeSettings(schema, version.Current, language, []string{"a", "b"}))
 		require.True(t, NeedsUpgrade(schema, version.Current))
-		StartUpgrade(schema, version.Current)
+		PlanUpgrade(schema, version.Current)
 		next := schema.Text.NextIndex
 		require.NoError(t, changeSettings(schema, version.Current, language))
 		require.Same(t, next, schema.Text.NextIndex)
 		require.Equal(t, names[1], next.Analyzer)
 
-		CancelUpgrade(schema)
-		require.True(t, NeedsUpgrade(schema, version.Current))
 		require.NoError(t, changeSettings(schema, version.Current, "de"))
-		CancelUpgrade(schema)
 		require.Equal(t, "de@2", schema.Text.NextIndex.Analyzer)
 		require.NoError(t, changeSettings(schema, version.Current, language))
 		require.False(t, schema.IsBuilding(), "the return to the present language needs a build")
 
-		StartUpgrade(schema, version.Current)
+		PlanUpgrade(schema, version.Current)
 		schema.CompleteComponent(schema.Text.NextIndex.ID)
 		require.False(t, NeedsUpgrade(schema, version.Current))
 	}

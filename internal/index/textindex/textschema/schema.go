@@ -87,3 +87,17 @@ func NewKind(textIndex *record.TextIndex) (kind textcomponent.Kind, err error) {
 	}
 	return kind, nil
 }
+
+// CountPostings returns the postings that textIndex has for the values of record.TextPart in parts.
+func CountPostings(textIndex *record.TextIndex, parts []record.Fields) (count int, _ error) {
+	kind, err := NewKind(textIndex)
+	if err != nil {
+		return 0, err
+	}
+	batch := bm25.NewBatch(kind.Analyzer, kind.ListParameters())
+	for _, part := range parts {
+		batch.Reset()
+		count += batch.AddDocument(kind.AppendTexts(nil, part))
+	}
+	return count, nil
+}
