@@ -73,9 +73,8 @@ func TestConfirmationEndsTheProofOfARollback(t *testing.T) {
 	require.Len(t, c.readVersions("a", 10), 10)
 }
 
-// W441
-func TestLostNodesAwaitASurvivorThatIsNoVoter(t *testing.T) {
-	t.Parallel()
+// startClusterWithReplacedMember returns a cluster whose n1 is down, and the running nodes. The last has taken n1's replicas.
+func startClusterWithReplacedMember(t *testing.T) (*testCluster, []*localcluster.Node) {
 	c := startCluster(t, localcluster.Config{NodeCount: 3, Arguments: []string{"--replace-after", "5s"}})
 	c.putRecords("a", 10)
 	c.requireHealthy(10)
@@ -100,18 +99,59 @@ func TestLostNodesAwaitASurvivorThatIsNoVoter(t *testing.T) {
 			}
 		}
 	})
+	waitUntilNodesAreReady(t, lost...)
+	return c, lost
+}
+
+// W441
+func TestLostNodesAwaitASurvivorThatIsNoVoter(t *testing.T) {
+	t.Parallel()
+	c, lost := startClusterWithReplacedMember(t)
+	survivor, spare := c.nodes[0], lost[2]
 	killNodes(lost...)
 	startNodes(t, survivor)
 	c.recoverWithout(survivor, lost...)
+	survivor.Kill()
 	rebootNodes(t, lost...)
-	c.requireStopped(lost...)
-	requireFailure(t, "run `lagbound reset`", "resume", "--without", survivor.Name, "--endpoints", spare.GRPCAddress)
+	c.waitUntilNotReady(spare, "waits for n1 to confirm")
 	c.requireUnavailable(spare)
 
+	startNodes(t, survivor)
+	c.requireStopped(lost...)
+	requireFailure(t, "run `lagbound reset`", "resume", "--without", survivor.Name, "--endpoints", spare.GRPCAddress)
 	c.Kill()
 	rebootNodes(t, lost...)
 	c.requireNoResumeAdvice(spare, "the cluster was recovered at "+survivor.PeerAddress)
-	c.requireUnavailable(spare)
+}
+
+func TestOnlyARebootOfAllVotersAwaitsAReplacedMember(t *testing.T) {
+	t.Parallel()
+	c, running := startClusterWithReplacedMember(t)
+	killNodes(running[1:]...)
+	rebootNodes(t, running[1:]...)
+	waitUntilNodesAreReady(t, running...)
+	killNodes(running...)
+	rebootNodes(t, running...)
+	c.waitUntilNotReady(running[0], "lagbound resume --without n1`")
+	requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
+	waitUntilNodesAreReady(t, running...)
+	require.Len(t, c.readVersions("a", 10), 10)
+}
+
+// The nodes restart without a reboot, and have removed the survivor, so only their contact with it can stop them.
+func TestLostNodesAwaitASurvivorThatIsNoMember(t *testing.T) {
+	t.Parallel()
+	c, lost := startClusterWithReplacedMember(t)
+	survivor := c.nodes[0]
+	requireSuccess(t, "decommission", survivor.Name, "--endpoints", lost[0].GRPCAddress)
+	killNodes(lost...)
+	startNodes(t, survivor)
+	c.recoverWithout(survivor, lost...)
+	startNodes(t, lost...)
+	c.requireStopped(lost...)
+	c.Kill()
+	rebootNodes(t, lost...)
+	c.requireUnavailable(lost[0])
 }
 
 // H443

@@ -29,9 +29,28 @@ func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int)
 	}
 }
 
+// ListReplacedMembers returns the other members whose replicas have all been assigned elsewhere. It omits spares.
+func (m *Manager) ListReplacedMembers() (nodes []transport.NodeID) {
+	state := m.GetState()
+	if state == nil {
+		return nil
+	}
+	isTarget := map[transport.NodeID]bool{m.config.Self.ID: true}
+	for _, group := range state.ListGroups() {
+		for _, id := range group.Target {
+			isTarget[id] = true
+		}
+	}
+	for _, node := range state.Nodes {
+		if !isTarget[node.ID] && !node.IsSpare && !state.IsVacant(node.ID) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
 // ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
-	c.manager.discoverer.CheckIdleMembers(ctx)
 	responses := c.manager.PollNodes(ctx, nodes, false)
 	state := c.manager.GetState()
 	if state == nil || c.manager.applyTargets(state) != nil {

@@ -37,6 +37,9 @@ type ConfirmationConfig struct {
 	RequiresAllVoters bool
 	// ListExtraWitnesses, which may be nil, returns nodes that every replica awaits besides its voters. It must not block.
 	ListExtraWitnesses func() []transport.NodeID
+	// ListReplacedMembers, which may be nil, returns nodes that no longer vote, but whose disks a recovery may have
+	// continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
+	ListReplacedMembers func() []transport.NodeID
 	// CheckWaiver, which may be nil, can refuse a peer's call of WaiveWitnesses.
 	CheckWaiver func(context.Context) error
 	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
@@ -64,6 +67,8 @@ type confirmation struct {
 	config ConfirmationConfig
 	// refusesNewReplicas holds in phase 1, and isPending in phases 1 and 2.
 	refusesNewReplicas, isPending atomic.Bool
+	// awaitsReplacedMembers means that some replica has needed them in the last round.
+	awaitsReplacedMembers atomic.Bool
 
 	mutex sync.Mutex // Taken after Group.mutex.
 	// witnesses has the nodes that have passed a handshake, or are waived.
@@ -126,6 +131,9 @@ func (h *Host) GetConfirmationStatus() ConfirmationStatus {
 		} else {
 			status.Awaited = slices.Concat(status.Awaited, h.confirmation.selectAwaited(witnesses), g.listFloorSources())
 		}
+	}
+	if h.confirmation.awaitsReplacedMembers.Load() {
+		status.Awaited = append(status.Awaited, h.confirmation.selectAwaited(h.listReplacedMembers())...)
 	}
 	slices.Sort(status.Awaited)
 	status.Awaited = slices.Compact(status.Awaited)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -30,11 +31,13 @@ type epochReply struct {
 type confirmationRound struct {
 	confirmation *confirmation
 	calls        map[transport.NodeID]func() (epochReply, error)
+	// lacksReplacedMembers is set if a replica has needed the answer of one, and has not had it.
+	lacksReplacedMembers *atomic.Bool
 }
 
 func (h *Host) newConfirmationRound(ctx context.Context) confirmationRound {
 	c := &h.confirmation
-	round := confirmationRound{c, map[transport.NodeID]func() (epochReply, error){}}
+	round := confirmationRound{c, map[transport.NodeID]func() (epochReply, error){}, &atomic.Bool{}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for node, witness := range c.witnesses {

@@ -56,12 +56,20 @@ func (g *Group) listWitnesses() (witnesses []transport.NodeID, requiresRecovery 
 	return witnesses, isSoleSurvivor && !config.TrustsDisk
 }
 
-// listExtraWitnesses omits the nodes that a recovery has given up.
 func (h *Host) listExtraWitnesses() []transport.NodeID {
-	if list := h.confirmation.config.ListExtraWitnesses; list != nil {
-		return slices.DeleteFunc(list(), func(node transport.NodeID) bool { return h.isSelf(node) || h.IsBanned(node) })
+	return h.listUnbannedPeers(h.confirmation.config.ListExtraWitnesses)
+}
+
+func (h *Host) listReplacedMembers() []transport.NodeID {
+	return h.listUnbannedPeers(h.confirmation.config.ListReplacedMembers)
+}
+
+// listUnbannedPeers returns the result of list, which may be nil, without this node and those that a recovery has given up.
+func (h *Host) listUnbannedPeers(list func() []transport.NodeID) []transport.NodeID {
+	if list == nil {
+		return nil
 	}
-	return nil
+	return slices.DeleteFunc(list(), func(node transport.NodeID) bool { return h.isSelf(node) || h.IsBanned(node) })
 }
 
 func (g *Group) isBelowVoteFloor() bool {
@@ -140,6 +148,7 @@ func (h *Host) confirmReplicas(ctx context.Context) bool {
 			g.confirmWithMajority(ctx, round, witnesses)
 		}
 	})
+	h.confirmation.awaitsReplacedMembers.Store(round.lacksReplacedMembers.Load())
 	return !slices.ContainsFunc(groups, (*Group).IsUnconfirmedCopy)
 }
 
@@ -156,12 +165,30 @@ func (h *Host) confirmAbsentReplicas(ctx context.Context) bool {
 // confirmWithAll needs every witness, because any of them may be the only one that has counted a forgotten vote or append.
 func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.NodeID) bool {
 	replies, isComplete := round.storeEpochOnAll(witnesses)
-	if isComplete {
+	if isComplete = isComplete && g.excludesRecovery(round, replies); isComplete {
 		floors := voteFloors{}
 		for node, reply := range replies {
 			floors[node] = reply.lastEntries[uint64(g.id)]
 		}
 		g.confirmReplica(floors)
+	}
+	return isComplete
+}
+
+// excludesRecovery keeps the voters of a group from confirming each other after they were all lost, and powered off.
+// Unless one of the witnesses in replies has kept running, the survivor may be a member that they had replaced.
+func (g *Group) excludesRecovery(round confirmationRound, replies map[transport.NodeID]epochReply) bool {
+	isRunning := func(reply epochReply) bool { return !slices.Contains(reply.unconfirmedGroups, uint64(g.id)) }
+	if len(replies) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(replies)), isRunning) {
+		return true
+	}
+	replaced := g.host.listReplacedMembers()
+	for _, node := range replaced {
+		g.host.getPeer(node)
+	}
+	_, isComplete := round.storeEpochOnAll(replaced)
+	if !isComplete {
+		round.lacksReplacedMembers.Store(true)
 	}
 	return isComplete
 }

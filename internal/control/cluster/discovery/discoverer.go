@@ -64,10 +64,9 @@ type Discoverer struct {
 
 	addresses addressBook
 	// resolvedSeeds holds the addresses of the names in Config.Join, or nil.
-	resolvedSeeds   atomic.Pointer[[]string]
-	successor       atomic.Pointer[successorContact]
-	idleMemberCheck sync.Once
-	newerNode       atomic.Pointer[newerNode]
+	resolvedSeeds atomic.Pointer[[]string]
+	successor     atomic.Pointer[successorContact]
+	newerNode     atomic.Pointer[newerNode]
 	// rejoinError is why the last attempt of a node with Config.Former has failed, or nil.
 	rejoinError atomic.Pointer[error]
 	// refusedCallers holds the addresses of callers that may be lost nodes of the previous release.

@@ -65,24 +65,6 @@ func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
 	return slices.Concat(addresses, d.config.SuccessorAddresses, sampleAddresses(silent))
 }
 
-// CheckIdleMembers looks once for a successor among the members that should hold no replica. It precedes the
-// confirmation of a start, which needs no answer of theirs although a recovery may have continued from their disks.
-func (d *Discoverer) CheckIdleMembers(ctx context.Context) {
-	state := d.member.GetState()
-	if state == nil || d.member.GetIdentity().IsDetached {
-		return
-	}
-	d.idleMemberCheck.Do(func() {
-		var addresses []string
-		for _, node := range state.Nodes {
-			if node.ID != d.config.Self.ID && d.config.Transport.GetAddress(node.ID) != "" && !state.IsTarget(node.ID) {
-				addresses = append(addresses, node.PeerAddress)
-			}
-		}
-		_, _ = d.IdentifyNodes(ctx, addresses) // Such a member is usually down.
-	})
-}
-
 // IdentifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
 func (d *Discoverer) IdentifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
