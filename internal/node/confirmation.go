@@ -88,7 +88,7 @@ func (n *node) beginConfirmation() error {
 		RequiresAllVoters:   verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
 		ListExtraWitnesses:  func() []transport.NodeID { return n.proof.get().listSurvivors() },
 		ListReplacedMembers: n.cluster.ListReplacedMembers,
-		CheckWaiver:         n.checkWaiver,
+		ReviewWaiver:        n.reviewWaiver,
 		TrustsDisk:          n.config.TrustsDisk && verdict == rundir.Absent && !hasProof,
 		OnConfirmed: func() error {
 			n.config.Logger.Info("the data directory is confirmed to be current")

@@ -189,9 +189,9 @@ func (n *node) handleSuccessor(peer clusteridentity.Identity) {
 	n.fail(fmt.Errorf("%w, and continues as incarnation %016x", errGivenUp, id))
 }
 
-// checkWaiver refuses a resume while the node has a proof. A contact with a successor stops being one
+// reviewWaiver refuses a resume while the node has a proof. A contact with a successor stops being one
 // once that successor no longer answers, because it may have begun from a copy that an operator has now stopped.
-func (n *node) checkWaiver(ctx context.Context) error {
+func (n *node) reviewWaiver(ctx context.Context) (refusal string) {
 	proof := n.proof.get()
 	peers, _ := n.cluster.GetDiscoverer().IdentifyNodes(ctx, proof.listAddresses()) // An error means no answer.
 	self, isRefused := n.cluster.GetIdentity(), proof.IsRolledBack
@@ -199,8 +199,8 @@ func (n *node) checkWaiver(ctx context.Context) error {
 		isRefused = isRefused || clusteridentity.IsGivenUp(self, peer)
 	}
 	if isRefused {
-		return errors.New(proof.describeWait(n.cluster.GetState(), n.host.GetConfirmationStatus().Awaited))
+		return proof.describeWait(n.cluster.GetState(), n.host.GetConfirmationStatus().Awaited)
 	}
 	n.proof.isResumed.Store(true)
-	return nil
+	return ""
 }

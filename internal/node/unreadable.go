@@ -102,7 +102,8 @@ func (d *dataDirectory) returnToReadableData() error {
 		return err
 	}
 	_, retirementError := d.fs.Stat(d.fs.PathJoin(path, retirementName))
-	if state, err := d.readClusterState(); state != nil || err != nil || !errors.Is(retirementError, fs.ErrNotExist) {
+	state, stateError := d.readClusterState() // Opening the cluster's files reports any error.
+	if mayReturn := state == nil && stateError == nil && errors.Is(retirementError, fs.ErrNotExist); !mayReturn {
 		return nil
 	}
 	if err := safefile.SyncDirectory(d.fs, path); err != nil {

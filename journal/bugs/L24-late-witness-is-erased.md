@@ -19,7 +19,7 @@ The history is not in the applied state. Replicas that upgrade at different time
 it, and earlier releases could not read their snapshots.
 
 **What remains.** Terms that an earlier release has truncated, or more than 1,024 terms back, are unknown, and conflict with nothing.
-A crash between a snapshot's install and the write of its history leaves that replica with the later terms only.
+A crash between a snapshot's install and the write of its history left that replica with the later terms only, which was [U3](U3-history-lost-during-install.md).
 
 **Tests.** All four in `internal/replication/host/history_test.go` failed before the fix. The tester's script no longer loses a
 write, because of [L25](L25-volume-snapshot-votes.md). It was also run with the image rolled back in place, in both its modes.

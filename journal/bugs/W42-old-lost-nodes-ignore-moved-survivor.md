@@ -78,3 +78,7 @@ The exit status is 0, which the shipped systemd unit does not restart.
 **Tests.** `TestLostNodesOfThePreviousReleaseExitOnAnyContactAndKeepTheirWrites` has each kind of contact, and then requires the writes that only the stopped nodes had.
 `TestLostNodesOfThePreviousReleaseChangeNothingAndStopOnceUpgraded` now pauses the survivor while it checks that the lost nodes refuse its clients, and also requires their exit.
 `TestMovedLostNodesOfThePreviousReleaseExitIfOnlyTheirJoinNamesTheSurvivor` and `TestSurvivorOfAnOldReleaseIsRecoveredAfterItsUpgrade` cover the two further fixes.
+
+**In 0.7.0.** The three cases were examined again, and none has a fix. In each, the wrong answer comes from a released binary whose disk and received messages are those of a run without a recovery, or which has no message that stops it and keeps its data.
+The only input that a later release controls is whether `recover` runs at all. Refusing it unless the lost nodes have finalized 0.6.0 would turn a possible wrong answer into a certain loss of the cluster.
+The fault cannot arise once a cluster has finalized 0.6.0, because the earlier binaries then refuse every data directory.

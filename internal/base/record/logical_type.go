@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// LogicalType gives the values of a physical FieldType another meaning. Only the schema has it: the store, filters and
-// indexes see the physical values, which have the same order. Package fieldtype converts them.
+// LogicalType gives the values of a physical FieldType another meaning. The store, filters and
+// indexes see only the physical values, which have the same order. Package fieldtype converts them.
 type LogicalType string
 
 // These are stored in the metadata, and are the types' public names.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/lagbound/lagbound/internal/base/lineage"
 )
 
@@ -109,7 +110,7 @@ func TestTruncatedStampMatchesNothing(t *testing.T) {
 
 func TestSecondProcessIsRefusedAndRemovalLeavesNothing(t *testing.T) {
 	config := newStampedConfig(t)
-	runProcess(t, config, synced, func(d *Directory) error {
+	runProcess(t, config, synced, func(*Directory) error {
 		_, err := Open(config)
 		require.ErrorContains(t, err, "in use by another process")
 		return Remove(config)

@@ -44,10 +44,8 @@ func TestRollbackOfTheClusterIgnoresLaterNodes(t *testing.T) {
 			for _, node := range restored {
 				copies = append(copies, node.fs.CrashClone(vfs.CrashCloneCfg{}))
 			}
-			if seed%3 == 1 {
-				c.addSpare()
-			} else if seed%3 == 2 {
-				c.addNode()
+			if seed%3 != 0 {
+				c.addNode().self.IsSpare = seed%3 == 1
 			}
 			later := c.start().nodes[3]
 			c.waitUntilSettled()

@@ -40,8 +40,8 @@ type ConfirmationConfig struct {
 	// ListReplacedMembers, which may be nil, returns nodes that no longer vote, but whose disks a recovery may have
 	// continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
 	ListReplacedMembers func() []transport.NodeID
-	// CheckWaiver, which may be nil, can refuse a peer's call of WaiveWitnesses.
-	CheckWaiver func(context.Context) error
+	// ReviewWaiver, which may be nil, returns why a peer's call of WaiveWitnesses is refused, or "".
+	ReviewWaiver func(context.Context) (refusal string)
 	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
 	TrustsDisk bool
 	// OnConfirmed is called once every replica has durably reached its vote floor. Its error stops the host.

@@ -112,11 +112,12 @@ func (s confirmationService) WaiveWitnesses(
 	ctx context.Context, request *peerpb.WaiveWitnessesRequest,
 ) (*peerpb.WaiveWitnessesResponse, error) {
 	nodes, status := transport.ConvertIDs[transport.NodeID](request.GetNodes()), s.host.GetConfirmationStatus()
-	if check := s.host.confirmation.config.CheckWaiver; status.IsPending && check != nil {
-		if err := check(ctx); err != nil && len(status.Awaited) > 0 {
-			return &peerpb.WaiveWitnessesResponse{Refusal: err.Error()}, nil
-		} else if err != nil {
-			return &peerpb.WaiveWitnessesResponse{}, nil
+	if check := s.host.confirmation.config.ReviewWaiver; status.IsPending && check != nil {
+		if refusal := check(ctx); refusal != "" {
+			if len(status.Awaited) == 0 {
+				refusal = "" // The node needs no waiver, and must not keep one for later.
+			}
+			return &peerpb.WaiveWitnessesResponse{Refusal: refusal}, nil
 		}
 	}
 	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(nodes)}, nil

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -60,4 +62,40 @@ func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membe
 	}
 	fetched.voters = transport.ConvertIDs[transport.NodeID](response.GetVoters())
 	return fetched, nil
+}
+
+// listGroupsWithoutEarlierTerms includes each group whose node has crashed between a snapshot's install and ExtendHistory.
+func (h *Host) listGroupsWithoutEarlierTerms() []*Group {
+	return slices.DeleteFunc(h.listGroups(), func(g *Group) bool {
+		base, _ := g.log.GetBounds()
+		return base.Term <= membership.InitialTerm || len(g.log.GetHistory(base.Index)) > 1
+	})
+}
+
+// restoreHistories asks the members of groups for the terms before their logs, until one has answered for each.
+func (h *Host) restoreHistories(ctx context.Context, groups []*Group) {
+	for len(groups) > 0 && concurrent.Sleep(ctx, replica.ElectionTicks*h.config.TickInterval) {
+		groups = slices.DeleteFunc(groups, func(g *Group) bool {
+			return h.GetGroup(g.id) != g || g.GetStatus().IsFenced || g.restoreHistory(ctx)
+		})
+	}
+}
+
+// restoreHistory asks every other member, and reports whether one of them has the group's history.
+func (g *Group) restoreHistory(ctx context.Context) (isDone bool) {
+	members := g.GetStatus().Members
+	for _, member := range members {
+		if g.host.isSelf(member.Node) {
+			continue
+		}
+		fetched, _ := g.host.fetchHistory(ctx, member.Node, g.id) // The caller repeats the attempt.
+		own := g.getHistory()
+		if len(own) == 0 || len(fetched.History) == 0 || fetched.GetLast().Term < own[0].Term || own.ConflictsWith(fetched.History) {
+			continue
+		}
+		if isDone = true; fetched.History[0].Term < own[0].Term {
+			return g.log.ExtendHistory(fetched.History) == nil
+		}
+	}
+	return isDone || len(members) == 1
 }

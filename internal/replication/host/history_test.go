@@ -68,6 +68,21 @@ func TestWitnessIsFencedAfterEveryReplicaHasMovedAndRestarted(t *testing.T) {
 	c.requireWitnessKeepsItsData()
 }
 
+// U3
+func TestHistoryIsRestoredAfterACrashDuringAnInstall(t *testing.T) {
+	c := continueWithoutWitness(t)
+	c.moveLeader(3)
+	c.writeUntilTruncated()
+	expected := c.getGroup(3).getHistory()
+	c.start(4)
+	c.crashAt("host/after-install", func() { c.setTarget([]nodeID{2, 3, 4}, nil, 0) })
+	c.waitUntil("node 4 knows the term of the lost write", func() bool {
+		g := c.getGroup(4)
+		return g != nil && len(g.getHistory()) > 0 && g.getHistory()[0] == expected[0]
+	})
+	require.Zero(t, c.getProcess(4).installCount.Load())
+}
+
 func TestRemovedReplicaKeepsItsDataUntilAMajorityHasIt(t *testing.T) {
 	c := startCluster(t, 1, 2, 3, 4)
 	c.requireAgreement([]nodeID{1, 2, 3, 4})

@@ -129,8 +129,10 @@ func Open(config Config) (*Host, error) {
 // Start lets the host exchange messages. Call it once, after StartGroup for
 // every stored replica.
 func (h *Host) Start() {
+	incomplete := h.listGroupsWithoutEarlierTerms()
 	h.beginStartupCheck()
 	h.tasks.Start(h.runTicker)
+	h.tasks.Start(func(ctx context.Context) { h.restoreHistories(ctx, incomplete) })
 }
 
 // StartGroup runs a stored, bootstrapped or split-off replica whose state is
