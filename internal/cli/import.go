@@ -32,6 +32,7 @@ type importCommand struct {
 	TextPartitions   []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are text, even 77.0 or nan."`
 	NumberPartitions []string                 `placeholder:"NAME" help:"Partitions of a Parquet directory whose values are numbers, and no durations."`
 	Dialect          *rowformat.Dialect       `enum:"csv,postgres" placeholder:"NAME" help:"csv has quoted cells, and postgres has the backslash escapes of PostgreSQL's text format. The default is csv, but rejects tab-separated cells that may have escapes."`
+	Apostrophes      *rowformat.Apostrophes   `enum:"text,escape" placeholder:"MEANING" help:"Whether the apostrophe in a CSV cell such as '007 is text or an escape. The default is escape in an export, and rejects such a cell elsewhere."`
 	CompleteInput    bool                     `help:"Accept the last row of piped CSV without a line break."`
 	ListSeparator    string                   `placeholder:"TEXT" help:"Separates the keywords of a list without brackets. The default is |, and rejects a cell that has commas or semicolons instead."`
 	SameColumns      bool                     `help:"All CSV headers have the same columns, so any other id is a value."`
@@ -78,7 +79,7 @@ func (c *importCommand) Run(ctx context.Context, streams *streams) error {
 		options := rowformat.ReadOptions{
 			Schema: config.Schema, Mode: c.Mode, IgnoredColumns: c.IgnoreColumns, PayloadColumns: c.PayloadColumns,
 			ListSeparator: c.ListSeparator, HasSameColumns: c.SameColumns, TextPartitions: c.TextPartitions,
-			ClearsEmbeddings: c.ClearEmbeddings,
+			ClearsEmbeddings: c.ClearEmbeddings, Apostrophes: getOrDefault(c.Apostrophes, ""),
 			NumberPartitions: c.NumberPartitions, IsComplete: c.CompleteInput, Dialect: getOrDefault(c.Dialect, ""),
 		}
 		if !status.isConfirmed {

@@ -35,6 +35,10 @@ func decodeBool(message *lagboundv1.Value, _ []byte) (record.Value, error) {
 
 // parseBool accepts the spellings of spreadsheets, Python, PostgreSQL and MySQL.
 func parseBool(text string) (*lagboundv1.Value, error) {
+	// pandas stores a column of 1 and 0 with missing values as floats.
+	if text == "1.0" || text == "0.0" {
+		return NewBool(text == "1.0"), nil
+	}
 	value, err := strconv.ParseBool(text)
 	if err != nil {
 		return nil, fmt.Errorf(" is %.64q, expected a bool: true or false", text)

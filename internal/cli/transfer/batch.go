@@ -28,25 +28,20 @@ type Rejection struct {
 
 // batch is a run of consecutive rows. A resumed import builds the batches that its checkpoint lists again.
 type batch struct {
-	// updates has one element for each id.
+	// updates has one element for each valid row.
 	updates    []*update
 	rejections []Rejection
 	rowCount   int64
-	// skippedCount counts the rows whose source version is not above that of an earlier row in the batch.
-	skippedCount int64
-	end          inputMark
-	fraction     float64
+	end        inputMark
+	fraction   float64
 	// mayBeTruncated is that of the batch's only row.
 	mayBeTruncated bool
-	// firstDigest and firstID are those of the input's first row. Only the first batch has them. An invalid row has no id.
-	firstDigest []byte
-	firstID     string
-	// firstSourceDigest is Input.hashFirstRowSource.
-	firstSourceDigest []byte
+	// round is the number of the current round. See selectRound.
+	round int
 	// sentAt precedes every attempt, of any run, whose outcome is unknown.
 	sentAt time.Time
 
-	// done is closed once the write has ended, with err set if it is incomplete.
+	// done is closed once the round has ended, with err set if it is incomplete.
 	done chan struct{}
 	err  error
 }
@@ -58,7 +53,7 @@ type inputMark struct {
 	Digest   []byte `json:"digest"`
 }
 
-// batchReader validates rows as a node does, so that an invalid row never displaces a valid one.
+// batchReader validates rows as a node does.
 type batchReader struct {
 	input    *Input
 	schema   *record.Schema
@@ -95,8 +90,7 @@ func (r *batchReader) streamBatches(ctx context.Context) <-chan *batch {
 }
 
 func (r *batchReader) readBatch() *batch {
-	result := &batch{done: make(chan struct{})}
-	updatesByID := make(map[string]*update, record.MaxBatchSize)
+	result := &batch{}
 	for byteCount := 0; result.rowCount < record.MaxBatchSize && byteCount < maxBatchBytes; byteCount += len(r.encoded) {
 		if result.rowCount > 0 && r.boundaries[r.rowCount+result.rowCount] {
 			break
@@ -108,10 +102,6 @@ func (r *batchReader) readBatch() *batch {
 		if r.err = row.readError; r.err != nil || row.mayBeTruncated && result.rowCount > 0 {
 			break
 		}
-		earlier := updatesByID[row.Operation.GetId()]
-		if earlier != nil && row.Err == nil && !canCombine(earlier.operation, row.Operation, r.input.mergesPayload) {
-			break
-		}
 		r.queuedRows = slices.Delete(r.queuedRows, 0, 1)
 		result.mayBeTruncated = row.mayBeTruncated
 		result.rowCount++
@@ -121,31 +111,17 @@ func (r *batchReader) readBatch() *batch {
 			r.encoded, row.Err = r.encoder.Append(r.encoded, r.schema, record.Key{}, row.Operation)
 		}
 		r.digest.Write(r.encoded)
-		if r.rowCount+result.rowCount == 1 {
-			result.firstDigest, result.firstSourceDigest = r.digest.Sum(nil), r.input.hashFirstRowSource(row.Position)
-			if row.Err == nil {
-				result.firstID = row.Operation.Id
-			}
-		}
-		switch {
-		case row.Err != nil:
+		if row.Err != nil {
 			result.rejections = append(result.rejections, Rejection{
 				row.Position, apierror.From(row.Err, apierror.InvalidArgument).Message,
 			})
-		case earlier != nil && isOutdated(earlier.operation, row.Operation):
-			result.skippedCount++
-		case earlier != nil:
-			earlier.operation = combineOperations(earlier.operation, row.Operation, r.input.mergesPayload)
-			earlier.positions = append(earlier.positions, row.Position)
-		default:
-			added := &update{operation: row.Operation, positions: []int64{row.Position}, outcome: outcomeNotApplied}
-			updatesByID[row.Operation.Id], result.updates = added, append(result.updates, added)
+			continue
 		}
-	}
-	if r.input.mergesPayload {
-		for _, combined := range result.updates {
-			combined.payloadMembers = combined.operation.Payload
+		added := &update{operation: row.Operation, position: row.Position, outcome: outcomeNotApplied}
+		if r.input.mergesPayload {
+			added.payloadMembers = row.Operation.Payload
 		}
+		result.updates = append(result.updates, added)
 	}
 	r.rowCount += result.rowCount
 	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
@@ -153,14 +129,39 @@ func (r *batchReader) readBatch() *batch {
 }
 
 // countSkippedRows returns the number of rows that their source version has kept from applying.
-func (b *batch) countSkippedRows() int64 {
-	count := b.skippedCount
+func (b *batch) countSkippedRows() (count int64) {
 	for _, finished := range b.updates {
-		if finished.isSkipped {
-			count += int64(len(finished.positions))
+		if finished.outcome == outcomeSkipped {
+			count++
 		}
 	}
 	return count
+}
+
+// selectRound marks the updates that are sent under the next idempotency key, and reports whether there are any.
+//
+// A node applies the operations on one id in order, and refuses those after one that fails. So a round has the next
+// rows of each id, and the rows after a rejected one wait for another round. The checkpoint is saved between rounds,
+// because a repeat of the rejected row could succeed after them. Updates with an unknown outcome repeat their round.
+func (b *batch) selectRound() (hasUpdate bool) {
+	isRepeat := slices.ContainsFunc(b.updates, (*update).isUnknown)
+	previousByID := make(map[string]*update, len(b.updates))
+	for _, pending := range b.updates {
+		if pending.isInRound = false; pending.isFinished() || isRepeat && !pending.isUnknown() {
+			continue
+		}
+		previous := previousByID[pending.operation.Id]
+		pending.isInRound = previous == nil || previous.isInRound && canShareRound(previous, pending)
+		previousByID[pending.operation.Id], hasUpdate = pending, true
+	}
+	return hasUpdate
+}
+
+// canShareRound is false for a merge, which depends on the record that the earlier rows leave. It also
+// separates rows with and without a source version, whose unknown outcomes resolveUnknown settles differently.
+func canShareRound(earlier, later *update) bool {
+	return earlier.payloadMembers == "" && later.payloadMembers == "" &&
+		(earlier.operation.SourceVersion == nil) == (later.operation.SourceVersion == nil)
 }
 
 func (b *batch) countEarlierRows() int64 { return b.end.RowCount - b.rowCount }

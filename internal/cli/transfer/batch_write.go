@@ -22,6 +22,11 @@ const (
 	outcomeNotApplied updateOutcome = '-'
 	outcomeUnknown    updateOutcome = '?'
 	outcomeApplied    updateOutcome = '+'
+	// outcomeUnverified is outcomeSkipped before verifySkipped has compared the row with its record.
+	outcomeUnverified updateOutcome = 'u'
+	// outcomeSkipped says that the cluster had the same or a higher source version.
+	outcomeSkipped  updateOutcome = 's'
+	outcomeRejected updateOutcome = 'r'
 	// outcomeAbandoned is the result of RejectUncertain.
 	outcomeAbandoned updateOutcome = 'x'
 )
@@ -31,17 +36,17 @@ const retryDelay = 500 * time.Millisecond
 
 const abandonedCause = "an interrupted run may have imported this row, and another client may have changed its record since"
 
-// update is the combined effect of a batch's valid rows with one id.
+// update is a valid row.
 type update struct {
 	operation *lagboundv1.Operation
-	positions []int64
+	position  int64
 	// payloadMembers is the JSON object to merge into the stored payload, or empty.
 	payloadMembers string
-	// rejectionCause is set if the update cannot be applied.
+	// rejectionCause is set with outcomeRejected.
 	rejectionCause string
 	outcome        updateOutcome
-	// isSkipped says that the cluster had the same or a higher source version.
-	isSkipped bool
+	// isInRound says that the batch's current round sends the update.
+	isInRound bool
 	// keyIndex counts the idempotency keys under which another merge of the payload has failed.
 	keyIndex int
 	// isKeyIndexUnknown says that an earlier run may have applied a merge under a later key. A repeat of a failed
@@ -49,12 +54,33 @@ type update struct {
 	isKeyIndexUnknown bool
 }
 
-func (u *update) isRejected() bool { return u.rejectionCause != "" }
+func (u *update) rejectRow(cause string) { u.outcome, u.rejectionCause = outcomeRejected, cause }
+
+func (u *update) isRejected() bool {
+	return u.outcome == outcomeRejected || u.outcome == outcomeAbandoned
+}
 
 func (u *update) isUnknown() bool { return u.outcome == outcomeUnknown }
 
+func (u *update) isUnverified() bool { return u.outcome == outcomeUnverified }
+
 func (u *update) isFinished() bool {
-	return u.isRejected() || u.outcome == outcomeApplied || u.outcome == outcomeAbandoned
+	return u.outcome != outcomeNotApplied && u.outcome != outcomeUnknown
+}
+
+func (u *update) hasLeftRound() bool { return !u.isInRound || u.isFinished() }
+
+// groupByID returns the updates of each id, in their order.
+func groupByID(updates []*update) (groups [][]*update) {
+	indexByID := make(map[string]int, len(updates))
+	for index, grouped := range updates {
+		if groupIndex, isFound := indexByID[grouped.operation.Id]; isFound {
+			groups[groupIndex] = append(groups[groupIndex], grouped)
+		} else {
+			indexByID[grouped.operation.Id], groups = len(groups), append(groups, updates[index:index+1:index+1])
+		}
+	}
+	return groups
 }
 
 func listIDs(updates []*update) []string {
@@ -75,12 +101,13 @@ type batchWriter struct {
 	isStopping atomic.Bool
 }
 
-// writeBatch repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
+// writeRound repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
 // Each call to Write already backs off as the cluster requests.
-func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey string) error {
+func (w *batchWriter) writeRound(ctx context.Context, b *batch, idempotencyKey string) error {
 	pending, sentAt := slices.Clone(b.updates), b.sentAt
 	for progressTime := time.Now(); ; {
-		if pending = slices.DeleteFunc(pending, (*update).isFinished); len(pending) == 0 {
+		pending = slices.DeleteFunc(pending, (*update).hasLeftRound)
+		if len(pending) == 0 && !slices.ContainsFunc(b.updates, (*update).isUnverified) {
 			return nil
 		}
 		if w.isStopping.Load() {
@@ -90,9 +117,13 @@ func (w *batchWriter) writeBatch(ctx context.Context, b *batch, idempotencyKey s
 			sentAt = readWallClock()
 		}
 		err := mergeStoredPayloads(ctx, w.cluster, pending)
-		if err == nil && isKeyExpired(sentAt) {
+		switch {
+		case err != nil:
+		case len(pending) == 0:
+			err = verifySkipped(ctx, w.cluster, w.schema, b.updates)
+		case isKeyExpired(sentAt):
 			err = resolveUnknown(ctx, w.cluster, w.schema, pending, w.policy)
-		} else if err == nil {
+		default:
 			err = w.sendUpdates(ctx, pending, idempotencyKey, sentAt.Add(keyLifetime))
 		}
 		if err == nil || w.isStopping.Load() || client.GetCode(err) == client.Overloaded {
@@ -120,8 +151,9 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 	if keyIndex > 0 {
 		idempotencyKey = fmt.Sprint(idempotencyKey, "/", keyIndex)
 	}
+	groups := groupByID(updates)
 	request := &lagboundv1.WriteRequest{IdempotencyKey: idempotencyKey, Elastic: true}
-	for _, pending := range updates {
+	for _, pending := range slices.Concat(groups...) {
 		request.Operations = append(request.Operations, pending.operation)
 	}
 	// A deadline would replace the client's shorter timeout.
@@ -133,8 +165,13 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 		return err
 	}
 	var fatalError, transientError error
-	for index, result := range response.GetResults() {
-		err := updates[index].recordResult(result)
+	results := response.GetResults()
+	if len(results) != len(updates) {
+		return fmt.Errorf("a write of %d operations returned %d results", len(updates), len(results))
+	}
+	for _, group := range groups {
+		err := recordResults(group, results[:len(group)])
+		results = results[len(group):]
 		if retry.IsRetryable(client.GetCode(err)) {
 			transientError = err
 		} else if fatalError == nil {
@@ -147,24 +184,51 @@ func (w *batchWriter) sendUpdates(ctx context.Context, updates []*update, idempo
 	return transientError
 }
 
+// recordResults records the results of the updates with one id, and returns the error of the first that failed.
+// A key identifies an operation by its index among those on its id, so the group is repeated whole or not at all.
+func recordResults(group []*update, results []*lagboundv1.OperationResult) error {
+	unknownIndex := slices.IndexFunc(results, func(result *lagboundv1.OperationResult) bool {
+		return result.GetError().GetCode() == client.OutcomeUnknown
+	})
+	wasUnknown := group[0].isUnknown()
+	for index, current := range group {
+		err := current.recordResult(results[index])
+		if results[index].GetError() == nil {
+			continue
+		}
+		switch {
+		case !current.isFinished() && (wasUnknown || unknownIndex >= 0):
+			for _, repeated := range group {
+				repeated.outcome = outcomeUnknown
+			}
+		case current.isFinished() || index > 0:
+			for _, deferred := range group[index:] {
+				if deferred.isInRound = false; !deferred.isFinished() {
+					deferred.outcome = outcomeNotApplied
+				}
+			}
+		}
+		return err
+	}
+	return nil
+}
+
 // recordResult returns the result's error, unless that is settled or the next attempt is likely to succeed.
 func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 	code, reason := result.GetError().GetCode(), result.GetError().GetReason()
 	switch {
+	case result.GetError() == nil && u.operation.SourceVersion != nil && !result.GetApplied():
+		u.outcome = outcomeUnverified
 	// The key identifies the rows, so its reuse means that an earlier attempt applied
 	// them, with a payload that was merged from an earlier version.
 	case result.GetError() == nil || reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED:
 		u.outcome = outcomeApplied
-		u.isSkipped = result.GetError() == nil && u.operation.SourceVersion != nil && !result.GetApplied()
 	case reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE:
 		u.keyIndex++
 	case u.isKeyIndexUnknown && (code == client.VersionConflict || code == client.NotFound):
 		u.isKeyIndexUnknown = false
 	case code == client.InvalidArgument || code == client.NotFound:
-		u.rejectionCause = result.GetError().GetMessage()
-	case code == client.OutcomeUnknown:
-		u.outcome = outcomeUnknown
-		return client.GetResultError(result)
+		u.rejectRow(result.GetError().GetMessage())
 	case code != client.Overloaded && code != client.VersionConflict:
 		return client.GetResultError(result)
 	}
@@ -172,17 +236,15 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 }
 
 // collectRejections moves the updates that were not applied from b.updates to b.rejections,
-// which it sorts. It returns how many of their rows were abandoned.
+// which it sorts. It returns how many of them were abandoned.
 func (b *batch) collectRejections() (abandonedCount int64) {
 	for _, finished := range b.updates {
 		if finished.outcome == outcomeAbandoned {
 			finished.rejectionCause = abandonedCause
-			abandonedCount += int64(len(finished.positions))
+			abandonedCount++
 		}
 		if finished.isRejected() {
-			for _, position := range finished.positions {
-				b.rejections = append(b.rejections, Rejection{position, finished.rejectionCause})
-			}
+			b.rejections = append(b.rejections, Rejection{finished.position, finished.rejectionCause})
 		}
 	}
 	b.updates = slices.DeleteFunc(b.updates, (*update).isRejected)

@@ -65,9 +65,9 @@ type ImportSummary struct {
 // On a slow link, concurrent batches would each arrive below the rate at which a node times them out.
 const quickBatchDuration = 2 * time.Second
 
-// importer maintains one invariant: the rows that were sent and that the saved
-// checkpoint does not cover have distinct ids. So concurrent batches cannot reorder
-// the rows of an id, and a resumed run never repeats a row that a later one replaced.
+// importer maintains one invariant: the rows of an id that were sent, and whose outcome the saved checkpoint lacks,
+// are in one round of one batch. So concurrent batches cannot reorder the rows of an id, and a resumed run never
+// repeats a row that a later one replaced.
 type importer struct {
 	ImportConfig
 	checkpoint checkpointFile
@@ -151,7 +151,7 @@ func (i *importer) importRows(ctx context.Context) error {
 	if err != nil && len(i.inFlight) > 0 && i.inFlight[0].isFailed() {
 		stop()
 	}
-	if finishErr := i.finishBatches(0); err == nil {
+	if finishErr := i.finishBatches(writeContext, 0); err == nil {
 		err = finishErr
 	}
 	stop()
@@ -167,15 +167,9 @@ func (i *importer) importBatches(ctx, writeContext context.Context) error {
 	batches := reader.streamBatches(ctx)
 	skipped := i.resumed.Finished
 	for isSkipping := skipped.RowCount > 0; ; {
-		next, err := i.receiveBatch(ctx, batches)
+		next, err := i.receiveBatch(ctx, writeContext, batches)
 		if err != nil {
 			return err
-		}
-		if next != nil && next.countEarlierRows() == 0 {
-			if err := i.checkFirstBatch(ctx, next); err != nil {
-				return err
-			}
-			isSkipping = i.resumed.Finished.RowCount > 0
 		}
 		switch {
 		case next == nil && !errors.Is(reader.err, io.EOF):
@@ -199,7 +193,7 @@ func (i *importer) importBatches(ctx, writeContext context.Context) error {
 }
 
 // receiveBatch returns the next batch, or nil after the last. While it waits, it saves the batches that finish.
-func (i *importer) receiveBatch(ctx context.Context, batches <-chan *batch) (*batch, error) {
+func (i *importer) receiveBatch(ctx, writeContext context.Context, batches <-chan *batch) (*batch, error) {
 	for {
 		var oldestDone <-chan struct{}
 		if len(i.inFlight) > 0 && len(batches) == 0 {
@@ -212,7 +206,7 @@ func (i *importer) receiveBatch(ctx context.Context, batches <-chan *batch) (*ba
 			return nil, ctx.Err()
 		case <-oldestDone:
 		}
-		if err := i.finishBatches(len(i.inFlight) - 1); err != nil {
+		if err := i.finishBatches(writeContext, len(i.inFlight)-1); err != nil {
 			return nil, err
 		}
 		if err := i.saveState(); err != nil {
@@ -231,7 +225,7 @@ func (i *importer) startBatch(ctx, writeContext context.Context, next *batch) er
 	if index := slices.IndexFunc(i.inFlight, func(b *batch) bool { return b.end.RowCount == lastConflict }); index >= 0 {
 		remainingCount = min(remainingCount, len(i.inFlight)-index-1)
 	}
-	if err := i.finishBatches(remainingCount); err != nil {
+	if err := i.finishBatches(writeContext, remainingCount); err != nil {
 		return err
 	}
 	if i.MaxRejections > 0 && i.invalidCount > i.MaxRejections {
@@ -248,30 +242,51 @@ func (i *importer) startBatch(ctx, writeContext context.Context, next *batch) er
 		i.unsavedIDs[pending.operation.Id] = next.end.RowCount
 	}
 	i.inFlight = append(i.inFlight, next)
-	// The digest gives a batch with other content another key.
-	idempotencyKey := fmt.Sprintf("import/%s/%x", i.state.RunID, next.end.Digest)
-	go func() {
-		defer close(next.done)
-		start := time.Now()
-		if !i.DryRun {
-			next.err = i.writer.writeBatch(writeContext, next, idempotencyKey)
-		}
-		if time.Since(start) <= quickBatchDuration {
-			i.quickBatchCount.Add(1)
-		}
-	}()
+	i.startRound(writeContext, next)
 	return nil
 }
 
+// startRound writes the round of b that saveRound has saved, in the background.
+func (i *importer) startRound(writeContext context.Context, b *batch) {
+	// The digest gives a batch with other content another key.
+	idempotencyKey := fmt.Sprintf("import/%s/%x", i.state.RunID, b.end.Digest)
+	if b.round > 0 {
+		idempotencyKey += fmt.Sprint("+", b.round)
+	}
+	b.done = make(chan struct{})
+	go func() {
+		defer close(b.done)
+		start := time.Now()
+		if i.DryRun {
+			for _, valid := range b.updates {
+				valid.outcome = outcomeApplied
+			}
+		}
+		b.err = i.writer.writeRound(writeContext, b, idempotencyKey)
+		if b.round == 0 && time.Since(start) <= quickBatchDuration {
+			i.quickBatchCount.Add(1)
+		}
+	}()
+}
+
 // finishBatches waits for the oldest batches until remainingCount are in flight. A failed one stays in flight.
-func (i *importer) finishBatches(remainingCount int) error {
+func (i *importer) finishBatches(writeContext context.Context, remainingCount int) error {
 	for len(i.inFlight) > remainingCount {
 		oldest := i.inFlight[0]
 		if <-oldest.done; oldest.err != nil {
 			return oldest.err
 		}
+		if oldest.selectRound() {
+			oldest.round++
+			if err := i.saveRound(oldest); err != nil {
+				return err
+			}
+			i.startRound(writeContext, oldest)
+			continue
+		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
 		abandonedCount := oldest.collectRejections()
+		i.state.HasAbandonedRows = i.state.HasAbandonedRows || abandonedCount > 0
 		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount
 		for _, rejection := range oldest.rejections {
 			i.OnRejection(rejection)
@@ -284,8 +299,8 @@ func (i *importer) finishBatches(remainingCount int) error {
 		delete(i.state.Sent, oldest.countEarlierRows())
 		i.state.RejectedCount += int64(len(oldest.rejections))
 		i.state.SkippedCount += oldest.countSkippedRows()
-		if len(oldest.updates) >= sampleIDCount || len(i.state.SampleIDs) == 0 {
-			i.state.SampleIDs = listIDs(oldest.updates[:min(len(oldest.updates), sampleIDCount)])
+		if ids := listSampleIDs(oldest.updates); len(ids) >= len(i.state.SampleIDs) {
+			i.state.SampleIDs = ids
 		}
 		i.OnProgress(oldest.end.RowCount, oldest.fraction)
 	}

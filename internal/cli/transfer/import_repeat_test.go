@@ -158,10 +158,11 @@ func TestUnreadMarkKeepsTheValueOfAnEarlierRow(t *testing.T) {
 	} {
 		earlier := &lagboundv1.Operation{Op: kind, Payload: "1", Embedding: []float32{1, 2}}
 		marked := &lagboundv1.Operation{Op: kind, Payload: lagboundv1.UnreadPayload, Embedding: lagboundv1.NewUnreadEmbedding()}
-		stored := &lagboundv1.Record{Payload: "1", Embedding: []float32{1, 2}}
-		require.True(t, (&update{operation: marked}).matchesRecord(newSchema(t), stored), kind)
-		combined := combineOperations(earlier, marked, false)
-		require.Equal(t, "1", combined.Payload, kind)
-		require.Equal(t, []float32{1, 2}, combined.Embedding, kind)
+		stored := &lagboundv1.Record{Id: "a", Payload: "1", Embedding: []float32{1, 2}}
+		require.True(t, matchesRecord(newSchema(t), []*update{{operation: marked}}, stored), kind)
+		updates := []*update{{operation: earlier}, {operation: marked}}
+		require.True(t, matchesRecord(newSchema(t), updates, stored), kind)
+		require.False(t, matchesRecord(newSchema(t), updates, &lagboundv1.Record{Id: "a", Payload: "1"}), kind)
+		require.False(t, matchesRecord(newSchema(t), updates, &lagboundv1.Record{Id: "a", Embedding: []float32{1, 2}}), kind)
 	}
 }

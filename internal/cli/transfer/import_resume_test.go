@@ -194,6 +194,9 @@ func TestResumeAfterAFailureAtTheEndRepeatsNoRow(t *testing.T) {
 			f.prices["m0"] = 2 * importedPrice
 		}
 		f.rows = "id,price\nnext,1\n"
+		_, err := f.runImport()
+		require.ErrorIs(t, err, ErrNotResumable)
+		f.Resume = false
 		summary, _ := f.runImport()
 		require.Equal(t, ImportSummary{ImportedCount: 1, LastPosition: 2, IsComplete: true}, summary)
 	}
@@ -229,4 +232,23 @@ func TestMergeAfterAConflictTakesTheNextKey(t *testing.T) {
 	}}}
 	require.Empty(t, importTitle(t, cluster))
 	require.Equal(t, []string{cluster.keys[0], cluster.keys[0], cluster.keys[0] + "/1"}, cluster.keys)
+}
+
+// W520
+func TestLateResumeSendsARowWithASourceVersionAgain(t *testing.T) {
+	f := newResumeFixture(t)
+	f.rows, f.prices["a"] = "id,price,source_version\na,5,20\n", 5
+	f.selectCode = refusePrice(5, client.OutcomeUnknown)
+	_, err := f.runImport()
+	require.Equal(t, client.OutcomeUnknown, client.GetCode(err))
+	f.expireKeys(importCheckpointFormat.Version)
+
+	var sentVersions []uint64
+	f.selectCode = func(operation *lagboundv1.Operation) client.Code {
+		sentVersions = append(sentVersions, operation.GetSourceVersion())
+		return 0
+	}
+	_, err = f.runImport()
+	require.NoError(t, err)
+	require.Equal(t, []uint64{20}, sentVersions)
 }

@@ -22,7 +22,7 @@ const (
 	version1UnsavedRowCount = 201_000
 )
 
-var importCheckpointFormat = safefile.Format{Name: "import-checkpoint", Version: 2, OldestVersion: 1}
+var importCheckpointFormat = safefile.Format{Name: "import-checkpoint", Version: 3, OldestVersion: 1}
 
 // importState is the content of a checkpoint.
 type importState struct {
@@ -45,13 +45,10 @@ type importState struct {
 	// The run that wrote a checkpoint of version 1 may have sent the first UnlistedRowCount rows since UnlistedSentAt.
 	UnlistedRowCount int64     `json:"unlisted_row_count,omitempty"`
 	UnlistedSentAt   time.Time `json:"unlisted_sent_at,omitzero"`
-	// FirstDigest is that of the first row, and IsComplete says that no row follows Finished.
-	FirstDigest []byte `json:"first_digest"`
-	IsComplete  bool   `json:"complete"`
-	// FirstID is the id of the first row, or empty if that is invalid.
-	FirstID string `json:"first_id,omitempty"`
-	// FirstSourceDigest recognizes the first row if other flags or another schema decode it differently.
-	FirstSourceDigest []byte `json:"first_source_digest,omitempty"`
+	// IsComplete says that no row follows Finished.
+	IsComplete bool `json:"complete"`
+	// HasAbandonedRows says that a rejected row may have been applied.
+	HasAbandonedRows bool `json:"has_abandoned_rows,omitempty"`
 }
 
 // sentBatch is what is known about an unfinished batch.
@@ -60,9 +57,24 @@ type sentBatch struct {
 	// SentAt precedes every attempt whose outcome is unknown.
 	SentAt time.Time `json:"sent_at"`
 	// Outcomes has one updateOutcome for each update.
+	// Before version 3, the rows of an id had one update.
 	Outcomes string `json:"outcomes"`
+	// RejectionCauses has the cause of each outcomeRejected, by its index in Outcomes.
+	RejectionCauses map[int]string `json:"rejection_causes,omitempty"`
+	// Round is the last round that may have been sent.
+	Round int `json:"round,omitempty"`
 	// MayBeTruncated lets a resumed run find another row here. Only release 0.5.0 sent such a row.
 	MayBeTruncated bool `json:"may_be_truncated,omitempty"`
+}
+
+// listSampleIDs returns the first sampleIDCount distinct ids of updates.
+func listSampleIDs(updates []*update) (ids []string) {
+	for index := 0; index < len(updates) && len(ids) < sampleIDCount; index++ {
+		if id := updates[index].operation.Id; !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // listBoundaries returns the row counts at which the batches of earlier runs start or end.
@@ -86,7 +98,10 @@ func (i *importer) loadState(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case !found || !i.Resume || i.state.IsComplete && !isSameInput:
+	case !found || !i.Resume || i.state.IsComplete && !i.state.mayHaveWritten():
+		return i.startNewRun()
+	// The end of a stream does not show that its job is complete, because the producer may have failed.
+	case i.state.IsComplete && !isSameInput && i.state.InputIdentity != "":
 		return i.startNewRun()
 	case !isSameInput:
 		return fmt.Errorf("%w: the input has changed from %s to %s",
@@ -100,37 +115,11 @@ func (i *importer) loadState(ctx context.Context) error {
 		i.state.UnlistedRowCount, i.state.UnlistedSentAt = i.state.Finished.RowCount+version1UnsavedRowCount, info.ModTime()
 	}
 	i.resumed = i.state
-	if i.state.IsComplete {
-		return nil // checkFirstBatch checks the cluster if the input is the same.
-	}
 	return i.checkSameCluster(ctx)
 }
 
-// checkFirstBatch starts a new run if the checkpoint is that of a complete import with another first row.
-func (i *importer) checkFirstBatch(ctx context.Context, first *batch) (err error) {
-	if i.state.IsComplete && (first.mayBeTruncated || i.state.hasFirstRow(first)) {
-		return i.checkSameCluster(ctx)
-	}
-	// Such a stream may be the error message of a producer whose next attempt needs the checkpoint.
-	if i.state.IsComplete && i.Input.isStream && len(first.updates) == 0 && len(i.state.SampleIDs) > 0 {
-		return fmt.Errorf("%w: none of the first %d rows is valid: %s", ErrNotResumable, first.rowCount, first.rejections[0].Cause)
-	}
-	if i.state.IsComplete {
-		err = i.startNewRun()
-	}
-	if i.state.Finished.RowCount == 0 || i.state.FirstDigest == nil {
-		i.state.FirstDigest, i.state.FirstID = first.firstDigest, first.firstID
-		i.state.FirstSourceDigest = first.firstSourceDigest
-	}
-	return err
-}
-
-// hasFirstRow reports whether first starts with the checkpoint's first row. Until a row is imported, flags may change.
-func (s *importState) hasFirstRow(first *batch) bool {
-	// The id of a row with several lines may follow the first of them.
-	hasOtherID := s.FirstID != "" && first.firstID != "" && s.FirstID != first.firstID
-	return bytes.Equal(s.FirstDigest, first.firstDigest) ||
-		len(s.SampleIDs) > 0 && !hasOtherID && bytes.Equal(s.FirstSourceDigest, first.firstSourceDigest)
+func (s *importState) mayHaveWritten() bool {
+	return s.Finished.RowCount > s.RejectedCount || len(s.Sent) > 0 || s.HasAbandonedRows
 }
 
 // checkSameCluster returns an error if the cluster may lack what earlier runs have imported.
@@ -207,12 +196,21 @@ func (i *importer) saveBeforeSending(ctx context.Context, next *batch) error {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(next.updates, (*update).isUnknown) {
-		next.sentAt = readWallClock()
+	_, isListed := i.state.Sent[next.countEarlierRows()]
+	if next.selectRound(); isListed && !slices.ContainsFunc(next.updates, (*update).isUnknown) {
+		next.round++
 	}
-	i.state.recordOutcomes(next, true)
 	i.state.recordDestination(&i.Identity, next)
 	i.state.IsComplete = false
+	return i.saveRound(next)
+}
+
+// saveRound saves the current round of b as in flight.
+func (i *importer) saveRound(b *batch) error {
+	if !slices.ContainsFunc(b.updates, (*update).isUnknown) {
+		b.sentAt = readWallClock()
+	}
+	i.state.recordOutcomes(b, true)
 	return i.saveState()
 }
 
@@ -224,33 +222,41 @@ func (s *importState) restoreOutcomes(next *batch) error {
 		sent.SentAt, sent.Outcomes = s.UnlistedSentAt, strings.Repeat(string(outcomeUnknown), len(next.updates))
 	case sent.MayBeTruncated && !bytes.Equal(sent.End.Digest, next.end.Digest):
 		return nil
-	case isListed && (!bytes.Equal(sent.End.Digest, next.end.Digest) || len(sent.Outcomes) != len(next.updates)):
+	case isListed && !bytes.Equal(sent.End.Digest, next.end.Digest):
 		return newChangedRowsError(next.end.RowCount)
+	case isListed && len(sent.Outcomes) != len(next.updates):
+		return fmt.Errorf("%w: a release before 0.7.0 combined the rows of an id after row %d, so resume with that release",
+			ErrNotResumable, next.countEarlierRows())
 	}
 	for index := range len(sent.Outcomes) {
 		restored := next.updates[index]
-		restored.outcome = updateOutcome(sent.Outcomes[index])
+		restored.outcome, restored.rejectionCause = updateOutcome(sent.Outcomes[index]), sent.RejectionCauses[index]
 		restored.isKeyIndexUnknown = restored.isUnknown() && restored.payloadMembers != ""
 	}
-	next.sentAt = sent.SentAt
+	next.sentAt, next.round = sent.SentAt, sent.Round
 	return nil
 }
 
-// recordOutcomes lists b in s.Sent. With isInFlight, every update may be applied at any time.
+// recordOutcomes lists b in s.Sent. With isInFlight, every update of its round may be applied at any time.
 func (s *importState) recordOutcomes(b *batch, isInFlight bool) {
-	outcomes, hasEffect := make([]byte, len(b.updates)), false
+	outcomes, causes, hasEffect := make([]byte, len(b.updates)), map[int]string{}, b.round > 0
 	for index, listed := range b.updates {
 		outcome := listed.outcome
-		if outcome == outcomeApplied && len(s.SampleIDs) < sampleIDCount {
+		if outcome == outcomeApplied && len(s.SampleIDs) < sampleIDCount && !slices.Contains(s.SampleIDs, listed.operation.Id) {
 			s.SampleIDs = append(s.SampleIDs, listed.operation.Id)
 		}
-		if isInFlight && outcome == outcomeNotApplied {
+		if outcome == outcomeRejected {
+			causes[index] = listed.rejectionCause
+		}
+		if isInFlight && listed.isInRound && outcome == outcomeNotApplied {
 			outcome = outcomeUnknown
 		}
 		outcomes[index], hasEffect = byte(outcome), hasEffect || outcome != outcomeNotApplied
 	}
 	if hasEffect {
-		s.Sent[b.countEarlierRows()] = sentBatch{End: b.end, SentAt: b.sentAt, Outcomes: string(outcomes)}
+		s.Sent[b.countEarlierRows()] = sentBatch{
+			End: b.end, SentAt: b.sentAt, Outcomes: string(outcomes), RejectionCauses: causes, Round: b.round,
+		}
 	} else {
 		delete(s.Sent, b.countEarlierRows())
 	}

@@ -1,8 +1,9 @@
 package transfer
 
 import (
-	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -114,8 +115,8 @@ func TestTruncatedFirstRowKeepsTheCheckpoint(t *testing.T) {
 
 	f.rows = "id,price\nother,1\n"
 	_, err = f.runImport()
-	require.NoError(t, err)
-	require.EqualValues(t, 1, f.prices["other"])
+	require.ErrorIs(t, err, ErrNotResumable)
+	require.NotContains(t, f.prices, "other")
 }
 
 func TestTruncatedInvalidFirstRowKeepsTheCheckpoint(t *testing.T) {
@@ -135,19 +136,41 @@ func TestTruncatedInvalidFirstRowKeepsTheCheckpoint(t *testing.T) {
 	require.EqualValues(t, 2001, summary.ResumedCount)
 }
 
-func TestWholeJSONRowWithoutLineEndStartsANewImport(t *testing.T) {
+// L522
+func TestResumeRefusesAStreamWithAnotherFirstRow(t *testing.T) {
 	f := newResumeFixture(t)
-	f.format = rowformat.JSONLines
-	f.rows = `{"id":"m10","price":1}` + "\n"
+	allRows := f.rows
+	f.rows, _, _ = strings.Cut(allRows, "m2000,")
+	_, err := f.runImport()
+	require.NoError(t, err)
+	f.prices["m7"] = 2 * importedPrice
+
+	for _, firstRows := range []string{"m0,101\n", "other,1\n", "other,1\nm0,100\n", ""} {
+		f.rows = strings.Replace(allRows, "m0,100\n", firstRows, 1)
+		_, err = f.runImport()
+		require.ErrorIs(t, err, ErrNotResumable, firstRows)
+	}
+	// The stream was saved to a file.
+	file := &importFixture{
+		t: t, cluster: f.fakeCluster, path: filepath.Join(t.TempDir(), "in.csv"), checkpointPath: f.CheckpointPath,
+	}
+	require.NoError(t, os.WriteFile(file.path, []byte(allRows), 0o600))
+	_, err = file.runImport(true)
+	require.ErrorIs(t, err, ErrNotResumable)
+	require.Len(t, f.prices, 2000)
+	require.Zero(t, f.regressionCount)
+}
+
+func TestStreamThatWroteNothingStartsAgain(t *testing.T) {
+	f := newResumeFixture(t)
+	f.rows = "id,price\na,x\nb,x\n"
 	_, err := f.runImport()
 	require.NoError(t, err)
 
-	for price, id := range []string{"m10", "m1"} {
-		f.rows = fmt.Sprintf(`{"id":%q,"price":%d}`, id, price+2)
-		_, err = f.runImport()
-		require.NoError(t, err)
-		require.EqualValues(t, price+2, f.prices[id])
-	}
+	f.rows = "id,price\na,1\n"
+	_, err = f.runImport()
+	require.NoError(t, err)
+	require.Equal(t, map[string]int64{"a": 1}, f.prices)
 }
 
 func TestStreamThatEndsInsideAnIDChangesNoOtherRecord(t *testing.T) {

@@ -1,13 +1,10 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -40,18 +37,28 @@ func isKeyExpired(sentAt time.Time) bool {
 func resolveUnknown(
 	ctx context.Context, cluster Cluster, schema *record.Schema, updates []*update, policy UncertainPolicy,
 ) error {
-	unknown := slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return !u.isUnknown() })
-	var uncertain []*update
-	err := readRecords(ctx, cluster, unknown, true, func(pending *update, stored *lagboundv1.Record) {
+	groups := map[*update][]*update{}
+	var firstUpdates, uncertain []*update
+	for _, group := range groupByID(slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return !u.isUnknown() })) {
+		groups[group[0]], firstUpdates = group, append(firstUpdates, group[0])
+	}
+	err := readRecords(ctx, cluster, firstUpdates, true, func(first *update, stored *lagboundv1.Record) {
+		outcome, isVersioned := outcomeUnknown, first.operation.SourceVersion != nil
 		switch {
-		case pending.matchesRecord(schema, stored):
-			pending.outcome = outcomeApplied
+		// The record's source version prevents a second effect. That of a deleted record may have expired.
+		case isVersioned && stored != nil:
+			outcome = outcomeNotApplied
+		case !isVersioned && matchesRecord(schema, groups[first], stored):
+			outcome = outcomeApplied
 		case policy == SendUncertain:
-			pending.outcome = outcomeNotApplied
+			outcome = outcomeNotApplied
 		case policy == RejectUncertain:
-			pending.outcome = outcomeAbandoned
+			outcome = outcomeAbandoned
 		default:
-			uncertain = append(uncertain, pending)
+			uncertain = append(uncertain, groups[first]...)
+		}
+		for _, resolved := range groups[first] {
+			resolved.outcome = outcome
 		}
 	})
 	if err != nil || len(uncertain) == 0 {
@@ -61,51 +68,4 @@ func resolveUnknown(
 		"either they were not imported, or another client has changed the records since; repeat the command with --resume and "+
 		"--uncertain-rows send to import them, or --uncertain-rows reject to list them and keep the records",
 		len(uncertain), uncertain[0].operation.Id, keyLifetime.Minutes())
-}
-
-// matchesRecord reports whether stored, which is nil for an absent record, already has the content that u sets.
-func (u *update) matchesRecord(schema *record.Schema, stored *lagboundv1.Record) bool {
-	if stored == nil {
-		return false
-	}
-	operation := u.operation.KeepUnreadParts()
-	isPut := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
-	for name, value := range operation.Fields {
-		if current := stored.Fields[name]; (value.GetKind() != nil || current != nil) && !proto.Equal(value, current) {
-			return false
-		}
-	}
-	for name := range stored.Fields {
-		if (isPut || operation.ReplaceFields) && operation.Fields[name] == nil {
-			return false
-		}
-	}
-	if !hasEmbeddings(schema, stored, operation) {
-		return false
-	}
-	if u.payloadMembers != "" {
-		merged, err := mergePayload(stored.Payload, u.payloadMembers)
-		return err == nil && merged == stored.Payload
-	}
-	setsPayload := isPut || operation.ClearPayload || operation.Payload != ""
-	return !setsPayload || operation.Payload == stored.Payload
-}
-
-// hasEmbeddings reports whether stored has the embeddings that operation sets, and lacks those that it removes.
-func hasEmbeddings(schema *record.Schema, stored *lagboundv1.Record, operation *lagboundv1.Operation) bool {
-	for declared := range schema.AllEmbeddings {
-		named, isSet := operation.Embeddings[declared.Name]
-		values := named.GetValues()
-		if declared.Name == record.DefaultEmbeddingName {
-			isPut := operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT
-			values = operation.Embedding
-			isSet = isPut && !operation.KeepsOmittedEmbedding() || operation.ClearEmbedding || len(values) > 0
-		}
-		encode := func(values []float32) []byte { return record.Parts{}.AppendEmbedding(declared.PartID, values) }
-		if isSet && !lagboundv1.IsUnreadEmbedding(values) &&
-			!bytes.Equal(encode(values), encode(stored.GetEmbeddingValues(declared.Name))) {
-			return false
-		}
-	}
-	return true
 }

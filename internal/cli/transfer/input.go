@@ -1,9 +1,6 @@
 package transfer
 
 import (
-	"bufio"
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -27,47 +24,17 @@ type Input struct {
 	isStream bool
 	// needsFinalLineBreak says that the source also ends if its producer fails.
 	needsFinalLineBreak bool
-	// text is nil unless the source is JSON Lines or CSV.
-	text *countingReader
-	// spoolDigest is that of a Parquet stream.
-	spoolDigest []byte
 }
 
 type countingReader struct {
 	io.Reader
 	byteCount int64
-	// prefix holds what was read, and is nil once the first row is known.
-	prefix *bytes.Buffer
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.Reader.Read(buffer)
 	r.byteCount += int64(count)
-	if r.prefix != nil {
-		r.prefix.Write(buffer[:count])
-	}
 	return count, err
-}
-
-// hashFirstRowSource returns a digest that no flag and no schema affects. For text it is that of the
-// lines up to position, where the first row starts. It may be called once.
-func (i *Input) hashFirstRowSource(position int64) []byte {
-	digest := sha256.New()
-	if i.text == nil {
-		fmt.Fprintf(digest, "%s%s", i.identity, i.spoolDigest)
-		return digest.Sum(nil)
-	}
-	lineEnd := byte('\n')
-	// Without its zero bytes, UTF-16 has the line ends of UTF-8.
-	if rowformat.HasCRLineEnds(bufio.NewReader(bytes.NewReader(bytes.ReplaceAll(i.text.prefix.Bytes(), []byte{0}, nil)))) {
-		lineEnd = '\r'
-	}
-	for range position {
-		line, _ := i.text.prefix.ReadBytes(lineEnd)
-		fmt.Fprintf(digest, "%s\n", bytes.TrimRight(line, "\r\n"))
-	}
-	i.text.prefix = nil
-	return digest.Sum(nil)
 }
 
 // OpenInput reads the header of source, which stays open after Close. A Parquet
@@ -89,9 +56,6 @@ func OpenInput(source io.Reader, format rowformat.Format, options rowformat.Read
 		}
 	}
 	input.isStream, input.needsFinalLineBreak = !isFile, !isFile && !options.IsComplete
-	if format != rowformat.Parquet {
-		input.text, counter.prefix = counter, new(bytes.Buffer)
-	}
 	var err error
 	switch {
 	case format == rowformat.JSONLines:
@@ -125,12 +89,10 @@ func (i *Input) spoolParquet(source io.Reader, options rowformat.ReadOptions) er
 	if err := os.Remove(spool.Name()); err != nil {
 		return err
 	}
-	digest := sha256.New()
-	size, err := io.Copy(spool, io.TeeReader(source, digest))
+	size, err := io.Copy(spool, source)
 	if err != nil {
 		return err
 	}
-	i.spoolDigest = digest.Sum(nil)
 	return i.openParquet(spool, size, options)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,71 +21,6 @@ const minUnusedVersion = 1 << 62
 
 var errNotObject = errors.New("the stored payload is not a JSON object, so --payload-columns cannot add to it: " +
 	"clear the payload, or use --mode replace")
-
-// canCombine reports whether combineOperations is exact for every stored source version. If that lies between
-// those of earlier and later, only later applies, so it must replace all that earlier sets.
-func canCombine(earlier, later *lagboundv1.Operation, mergesPayload bool) bool {
-	if earlier.SourceVersion == nil || later.SourceVersion == nil {
-		return earlier.SourceVersion == later.SourceVersion
-	}
-	if isOutdated(earlier, later) {
-		return true
-	}
-	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.Payload == lagboundv1.UnreadPayload || mergesPayload ||
-		len(earlier.Embeddings)+len(later.Embeddings) > 0 {
-		return false
-	}
-	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
-		return true
-	}
-	for name := range earlier.Fields {
-		if later.Fields[name] == nil {
-			return false
-		}
-	}
-	return (len(later.Embedding) > 0 || later.ClearEmbedding || len(earlier.Embedding) == 0 && !earlier.ClearEmbedding) &&
-		(later.Payload != "" || later.ClearPayload || earlier.Payload == "" && !earlier.ClearPayload)
-}
-
-// isOutdated reports whether the cluster would skip later after earlier.
-func isOutdated(earlier, later *lagboundv1.Operation) bool {
-	return later.SourceVersion != nil && later.GetSourceVersion() <= earlier.GetSourceVersion()
-}
-
-// combineOperations returns one operation with the effect of earlier and then later. It may modify both.
-func combineOperations(earlier, later *lagboundv1.Operation, mergesPayload bool) *lagboundv1.Operation {
-	for name, embedding := range earlier.Embeddings {
-		if replacement := later.Embeddings[name]; replacement == nil || lagboundv1.IsUnreadEmbedding(replacement.Values) {
-			if later.Embeddings == nil {
-				later.Embeddings = map[string]*lagboundv1.Embedding{}
-			}
-			later.Embeddings[name] = embedding
-		}
-	}
-	earlier.Embeddings = later.Embeddings
-	if lagboundv1.IsUnreadEmbedding(later.Embedding) || later.KeepsOmittedEmbedding() {
-		later.Embedding, later.ClearEmbedding = earlier.Embedding, earlier.ClearEmbedding
-	}
-	if later.Payload == lagboundv1.UnreadPayload {
-		later.Payload, later.ClearPayload = earlier.Payload, earlier.ClearPayload
-	}
-	if later.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT {
-		return later
-	}
-	earlier.SourceVersion = later.SourceVersion
-	maps.Copy(earlier.Fields, later.Fields)
-	if later.ClearEmbedding || len(later.Embedding) > 0 {
-		earlier.Embedding, earlier.ClearEmbedding = later.Embedding, later.ClearEmbedding
-	}
-	switch {
-	case mergesPayload && earlier.Payload != "" && later.Payload != "":
-		// mergePayload applies repeated keys in order.
-		earlier.Payload = strings.TrimSuffix(earlier.Payload, "}") + "," + strings.TrimPrefix(later.Payload, "{")
-	case later.ClearPayload || later.Payload != "":
-		earlier.Payload, earlier.ClearPayload = later.Payload, later.ClearPayload
-	}
-	return earlier
-}
 
 // payloadMember is a member of a JSON object. text is its key and value, exactly as written.
 type payloadMember struct {
@@ -155,12 +89,17 @@ func mergePayload(stored, changes string) (string, error) {
 func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update) error {
 	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.payloadMembers == "" })
 	return readRecords(ctx, cluster, updates, false, func(pending *update, stored *lagboundv1.Record) {
-		payload, err := mergePayload(stored.GetPayload(), pending.payloadMembers)
-		if err != nil {
-			pending.rejectionCause = err.Error()
+		operation := pending.operation
+		// The cluster skips an outdated row before any other check. Its operation is the same in every attempt.
+		if operation.SourceVersion != nil && operation.GetSourceVersion() <= stored.GetSourceVersion() {
+			operation.Payload, operation.ClearPayload, operation.IfVersion = "", false, new(uint64(minUnusedVersion))
 			return
 		}
-		operation := pending.operation
+		payload, err := mergePayload(stored.GetPayload(), pending.payloadMembers)
+		if err != nil {
+			pending.rejectRow(err.Error())
+			return
+		}
 		operation.Payload, operation.ClearPayload, operation.IfVersion = payload, payload == "", new(stored.GetVersion())
 		if pending.isKeyIndexUnknown {
 			operation.IfVersion = new(minUnusedVersion + rand.Uint64N(minUnusedVersion))

@@ -20,24 +20,20 @@ func TestRowsOfOneIDKeepTheEmbeddingsThatTheyOmit(t *testing.T) {
 	for _, mode := range []rowformat.Mode{rowformat.Replace, rowformat.Patch} {
 		reader := rowformat.NewJSONLinesReader(strings.NewReader(`{"id": "a", "embedding": [1], "embeddings": {"x": [2]}}
 			{"id": "a", "embeddings.y": [0.1]}
-			{"id": "a", "embeddings": {"x": null}}`), rowformat.ReadOptions{Schema: schema, Mode: mode})
-		var combined *lagboundv1.Operation
-		for i := range 3 {
+			{"id": "a", "embeddings": {"x": null, "y": [0.1]}}`), rowformat.ReadOptions{Schema: schema, Mode: mode})
+		var updates []*update
+		for range 3 {
 			row, err := reader.ReadRow()
 			require.NoError(t, err)
 			require.NoError(t, row.Err)
-			if i == 0 {
-				combined = row.Operation
-			} else {
-				combined = combineOperations(combined, row.Operation, false)
-			}
+			updates = append(updates, &update{operation: row.Operation})
 		}
 		stored := &lagboundv1.Record{
-			Embedding: []float32{1}, Embeddings: map[string]*lagboundv1.Embedding{"y": {Values: []float32{0.099975586}}},
+			Id: "a", Embedding: []float32{1},
+			Embeddings: map[string]*lagboundv1.Embedding{"y": {Values: []float32{0.099975586}}},
 		}
-		require.Equal(t, stored.Embedding, combined.Embedding)
-		require.True(t, (&update{operation: combined}).matchesRecord(schema, stored))
+		require.True(t, matchesRecord(schema, updates, stored))
 		stored.Embeddings["x"] = &lagboundv1.Embedding{Values: []float32{2}}
-		require.False(t, (&update{operation: combined}).matchesRecord(schema, stored))
+		require.False(t, matchesRecord(schema, updates, stored))
 	}
 }

@@ -41,13 +41,17 @@ func (c *fakeCluster) Write(_ context.Context, request *lagboundv1.WriteRequest)
 	time.Sleep(time.Duration(request.IdempotencyKey[len(request.IdempotencyKey)-1]%4) * time.Millisecond)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	response := &lagboundv1.WriteResponse{}
+	response, errorsByID := &lagboundv1.WriteResponse{}, map[string]*lagboundv1.Error{}
 	for _, operation := range request.Operations {
-		result := &lagboundv1.OperationResult{}
-		response.Results = append(response.Results, result)
+		// A node refuses the operations that follow a refused one on its id.
+		result := &lagboundv1.OperationResult{Error: errorsByID[operation.Id]}
+		if response.Results = append(response.Results, result); result.Error != nil {
+			continue
+		}
 		if c.selectCode != nil {
 			if code := c.selectCode(operation); code != 0 {
 				result.Error = &lagboundv1.Error{Code: code, Message: "injected"}
+				errorsByID[operation.Id] = result.Error
 				continue
 			}
 		}

@@ -32,9 +32,8 @@ type Source struct {
 	RunSlice func(step func()) error
 	// Filter may be nil.
 	Filter RowFilter
-	// MaxRowsPerSlice bounds the rows that one slice filters, boosts or passes on, and MaxMatchesPerSlice those that a
-	// RowConsumer receives in it. Neither applies if it is 0.
-	MaxRowsPerSlice, MaxMatchesPerSlice int
+	// MaxRowsPerSlice bounds the rows that a consumer receives in one slice, unless it is 0.
+	MaxRowsPerSlice int
 }
 
 // RowFilter is a compiled filter, such as a fieldindex.Matcher. Its methods are called under the lock.
@@ -87,11 +86,11 @@ func (r *Reader) planRestrictedCollection(best CollectionPlan) CollectionPlan {
 	return best
 }
 
-// getLeadSample returns the sample that a lead draws by itself. It is 0 for a dense one or a costly filter, with
-// which the sample of one part of the component, up to maxPartRows, is too much for a step of VisitSample.
+// getLeadSample returns the sample that a lead draws by itself. It is 0 for a dense one, whose rows are too many for
+// the slices of VisitSample.
 func (r *Reader) getLeadSample() fieldindex.Sample {
-	const minLeadSample, maxPartRows = 3, 1 << 16
-	if rowCount := maxPartRows >> r.sample; r.sample < minLeadSample || r.LimitStepRows(rowCount) < rowCount {
+	const minLeadSample = 3
+	if r.sample < minLeadSample {
 		return 0
 	}
 	return r.sample
@@ -107,15 +106,5 @@ func (r *Reader) sampleLead(lead RestrictionReader, consume RowConsumer) error {
 // newSource returns the argument with which lead enumerates the reader's matches.
 func (r *Reader) newSource(lead RestrictionReader) Source {
 	r.profile.AddPlan("text postings")
-	source := r.NewSource()
-	source.Filter = r.Matcher.OmitRestriction(lead)
-	return source
-}
-
-// NewSource returns the argument with which a component reads the rows of the scope, in slices that fit their cost.
-func (r *Reader) NewSource() Source {
-	return Source{
-		RunSlice: r.RunSlice, Filter: r.Matcher,
-		MaxRowsPerSlice: r.LimitSliceRows(ScanRowsPerSlice), MaxMatchesPerSlice: r.maxMatchesPerSlice,
-	}
+	return Source{RunSlice: r.RunSlice, Filter: r.Matcher.OmitRestriction(lead), MaxRowsPerSlice: r.maxMatchesPerSlice}
 }

@@ -72,7 +72,7 @@ func TestUnnamedColumnBelowASingleColumnIsNoPartOfAnID(t *testing.T) {
 
 func TestByteOrderMarkOfAppendedRowsIsNoPartOfACell(t *testing.T) {
 	data := "id,seller\na,s\n\uFEFFb,s\n\uFEFF\r\n" + `"'""` + "\uFEFF" + `c""",s` + "\n"
-	records, err := readRecords(CSV, data, newOptions(t, record.DefaultFieldTypes))
+	records, err := readRecords(CSV, data, newEscapeOptions(t))
 	require.NoError(t, err)
 	require.Len(t, records, 3)
 	require.Equal(t, "b", records[1].Id)
@@ -126,7 +126,7 @@ func TestRowWithMoreCellsThanTheHeaderIsRejected(t *testing.T) {
 
 func TestRowsThatAreAllPaddedLoadLikeCleanRows(t *testing.T) {
 	testtier.RequireIntegration(t)
-	options := newOptions(t, record.DefaultFieldTypes)
+	options := newEscapeOptions(t)
 	const header = "id,price,category\n"
 	for _, rows := range []string{
 		"a,900,shoes\n", "a,900,Madrid\nb,,\n", "a,1,250\nb,1999,250\n", "a,5,\"two\nlines\"\nb,6,'ID\n",

@@ -34,7 +34,9 @@ type rowBuilder struct {
 	clearsEmbedding bool
 	// hasNullEmbedding removes the default embedding in a put that has a named one, as in the API.
 	hasNullEmbedding bool
-	err              error
+	// missingColumns are those whose cells are empty or null.
+	missingColumns []column
+	err            error
 }
 
 func newRowBuilder(options *ReadOptions) rowBuilder {
@@ -97,7 +99,8 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 // setJSON sets destination to value, which is valid JSON without outer white space.
 func (b *rowBuilder) setJSON(destination column, value string) {
 	switch {
-	case value == jsonNull && b.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT && !destination.isNamedEmbedding():
+	case value == jsonNull && destination.role == sourceVersionRole:
+		b.setError(fmt.Errorf("%s is null, expected at least 1: omit the key to write the row unconditionally", destination.name))
 	case value == jsonNull:
 		b.clearCell(destination)
 	case destination.role == payloadRole || destination.role == payloadMemberRole:
@@ -111,8 +114,18 @@ func (b *rowBuilder) setJSON(destination column, value string) {
 	}
 }
 
-// clearCell makes the patch remove the stored value of destination.
+// setMissing takes an empty cell, or a null of a database or of Parquet.
+func (b *rowBuilder) setMissing(destination column) {
+	b.missingColumns = append(b.missingColumns, destination)
+}
+
+// clearCell makes the operation remove the stored value of destination.
 func (b *rowBuilder) clearCell(destination column) {
+	// A put clears what it omits, apart from embeddings.
+	if b.operation.Op == lagboundv1.OperationKind_OPERATION_KIND_PUT && !destination.isNamedEmbedding() {
+		b.hasNullEmbedding = b.hasNullEmbedding || destination.role == embeddingRole
+		return
+	}
 	switch destination.role {
 	case keywordRole, listRole, int64Role, scalarRole:
 		b.operation.Fields[destination.name] = client.Null()
@@ -135,10 +148,17 @@ func (b *rowBuilder) appendPayloadMember(key string, value cell) {
 }
 
 func (b *rowBuilder) buildRow(position int64) Row {
+	// A source version stands for the whole row. A value kept from an older one would depend on the order of the rows.
+	if b.operation.SourceVersion != nil {
+		for _, destination := range b.missingColumns {
+			b.clearCell(destination)
+		}
+	}
 	if len(b.payload) > 0 {
 		b.operation.Payload = "{" + string(b.payload[1:]) + "}"
 	}
-	if (b.clearsEmbedding || b.hasNullEmbedding && b.operation.CarriesNamedEmbedding()) && len(b.operation.Embedding) == 0 {
+	hasNamed := b.operation.CarriesNamedEmbedding()
+	if len(b.operation.Embedding) == 0 && (hasNamed && b.hasNullEmbedding || !hasNamed && b.clearsEmbedding) {
 		b.operation.ClearEmbedding = true
 	}
 	return Row{Position: position, Operation: b.operation, Err: b.err}

@@ -156,12 +156,17 @@ func (o *ReadOptions) resolveColumnWith(findIndex func([]string, string) int, na
 			matches = append(matches, embedding)
 		}
 	}
+	parentName, _, _ := strings.Cut(fieldName, ".")
+	parent, isMember := o.Schema.FindField(parentName)
 	switch {
 	case len(matches) == 1:
 		return matches[0], nil
 	case len(matches) > 1:
 		return column{}, fmt.Errorf("column %q matches the fields %q and %q, expected the exact name of one",
 			name, matches[0].name, matches[1].name)
+	case isMember && fieldtype.Get(parent) == fieldtype.GeoPoint:
+		return column{}, fmt.Errorf(`column %.64q is a part of the geo_point %s, expected one column with text `+
+			`such as {"lat": 52.52, "lon": 13.405}: convert the struct to JSON text`, name, parent.Name)
 	case !utf8.ValidString(name):
 		return column{}, fmt.Errorf("column %.64q is not valid UTF-8: save the file as UTF-8", name)
 	}

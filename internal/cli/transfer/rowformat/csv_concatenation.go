@@ -130,8 +130,8 @@ func (r *csvReader) replaceHeader(cells []string) error {
 	}
 	if hasOtherDelimiter || !r.hasCurrentColumns(cells) {
 		return fmt.Errorf("line %d looks like the header of another file, with the columns %.64q, expected %.64q: "+
-			"import the files separately, or, if it is a row, pass --same-columns or write id as 'id",
-			r.lastLine, cells, r.header)
+			"import the files separately, or, if it is a row, pass --same-columns or %s",
+			r.lastLine, cells, r.header, r.adviseEscape("id"))
 	}
 	r.header, r.isWidthKnown = cells, false
 	return r.resolveHeader(r.options)

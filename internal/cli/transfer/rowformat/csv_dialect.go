@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
+
+	"github.com/lagbound/lagbound/client"
 )
 
 // Dialect says how a delimited file writes the special characters of a cell.
@@ -124,7 +127,17 @@ func (r *csvReader) mayHaveLiteralQuotes(index int, text string) bool {
 // setPostgresCell takes text exactly as the database wrote it, so no check for a spreadsheet's changes applies.
 func (b *rowBuilder) setPostgresCell(destination column, text string) {
 	canBeEmpty := destination.role == keywordRole || destination.role == payloadMemberRole
-	if text != nullMarker && (text != "" || canBeEmpty) {
-		b.setCell(destination, cell{text: decodeEscapes(text)})
+	if text == nullMarker || text == "" && !canBeEmpty {
+		b.setMissing(destination)
+		return
 	}
+	text = decodeEscapes(text)
+	if destination.role == listRole && utf8.ValidString(text) && postgresArrayPattern.MatchString(text) {
+		keywords, err := parsePostgresArray(text)
+		if b.operation.Fields[destination.name] = client.KeywordList(keywords...); err != nil {
+			b.setError(fmt.Errorf("%s%w", destination.name, err))
+		}
+		return
+	}
+	b.setCell(destination, cell{text: text})
 }

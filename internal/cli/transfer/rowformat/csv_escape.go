@@ -1,12 +1,24 @@
 package rowformat
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Apostrophes says what a leading apostrophe in a CSV cell is. The zero value is EscapeApostrophes in an export.
+// In any other file, it rejects a cell that the two values read differently.
+type Apostrophes string
+
+const (
+	// EscapeApostrophes removes the escapes that a CSVWriter adds.
+	EscapeApostrophes Apostrophes = "escape"
+	// TextApostrophes keeps every apostrophe.
+	TextApostrophes Apostrophes = "text"
 )
 
 // replacementCharacter is what a decoder substitutes for invalid text, so that different texts become equal.
@@ -82,4 +94,33 @@ func unescapeCell(escaped string) string {
 		return string(unquoted)
 	}
 	return escaped
+}
+
+func (r *csvReader) hasEscapes() bool {
+	return r.options.Apostrophes == EscapeApostrophes || r.options.Apostrophes == "" && r.isExport
+}
+
+// adviseEscape says how a cell of the current file can have the value text.
+func (r *csvReader) adviseEscape(text string) string {
+	advice := fmt.Sprintf("write the cell as %.70s", escapeCell(text))
+	if !r.hasEscapes() {
+		advice += " and pass --apostrophes escape"
+	}
+	return advice
+}
+
+// setEscapedCell sets destination to text, without its escape if the file has escapes.
+func (r *csvReader) setEscapedCell(builder *rowBuilder, destination column, text string) {
+	unescaped := unescapeCell(text)
+	// No value of another column starts with an apostrophe.
+	canKeepApostrophe := destination.role.isText() || destination.role == payloadMemberRole
+	switch {
+	case r.options.Apostrophes == TextApostrophes:
+		builder.setCell(destination, cell{text: text})
+	case unescaped == text || r.hasEscapes() || !canKeepApostrophe:
+		builder.setCell(destination, cell{text: unescaped})
+	default:
+		builder.setError(fmt.Errorf("%s is %.64q, whose apostrophe may be text or an escape: pass --apostrophes text "+
+			"to keep it, or --apostrophes escape to store %.64q", destination.name, text, unescaped))
+	}
 }

@@ -5,9 +5,9 @@ import (
 	"io"
 )
 
-// HasCRLineEnds reports whether the first line of input ends with CR alone, as in Excel's "CSV (Macintosh)".
+// hasCRLineEnds reports whether the first line of input ends with CR alone, as in Excel's "CSV (Macintosh)".
 // It consumes nothing. A later read returns any error again.
-func HasCRLineEnds(input *bufio.Reader) bool {
+func hasCRLineEnds(input *bufio.Reader) bool {
 	for length := 1; ; length++ {
 		text, err := input.Peek(length)
 		if err != nil || text[length-1] == '\n' {

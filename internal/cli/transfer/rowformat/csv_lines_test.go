@@ -37,6 +37,7 @@ func TestQuotedCellKeepsItsLineEndings(t *testing.T) {
 func TestWrappedArrayAcceptsCRLF(t *testing.T) {
 	numbers := strings.Fields(strings.Repeat("123456789 ", 9))
 	options := newOptions(t, map[string]string{"sizes": "keyword_list"})
+	options.ListSeparator = " "
 	for list, expected := range map[string][]string{
 		strings.Join(numbers[:7], " ") + "\r\n " + strings.Join(numbers[7:], " "): numbers,
 		"'a'\r\n 'b'":                     {"a", "b"},

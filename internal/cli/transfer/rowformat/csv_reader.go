@@ -38,7 +38,7 @@ type csvReader struct {
 	unnamed []bool
 	// isWidthKnown says that a row has shown whether the rows are padded beyond the header.
 	isWidthKnown bool
-	// isExport says that the file starts as a CSVWriter's output does.
+	// isExport says that the current file starts as a CSVWriter's output does.
 	isExport bool
 }
 
@@ -50,7 +50,7 @@ func NewCSVReader(input io.Reader, options ReadOptions) (Reader, error) {
 	hasMark := string(start) == byteOrderMark
 	r := &csvReader{options: options, limit: &io.LimitedReader{R: decodeText(source), N: maxRowBytes}}
 	r.lines = csvLineReader{input: bufio.NewReaderSize(r.limit, csvBufferBytes), dialect: options.Dialect}
-	if r.lines.isSwapped = HasCRLineEnds(r.lines.input); r.lines.isSwapped {
+	if r.lines.isSwapped = hasCRLineEnds(r.lines.input); r.lines.isSwapped {
 		r.lines.input = bufio.NewReaderSize(lineEndSwapper{r.lines.input}, csvBufferBytes)
 	}
 	line, err := r.readHeaderLine()
@@ -186,6 +186,7 @@ func (r *csvReader) ReadRow() (Row, error) {
 			if err := r.replaceHeader(cells); err != nil {
 				return Row{}, err
 			}
+			r.isExport = markedCell != cells[0] && exportHeaderPattern.MatchString(strings.TrimRight(r.lines.line, "\r\n"))
 		}
 	}
 }
@@ -261,34 +262,37 @@ func (r *csvReader) decodeCells(cells []string) Row {
 		case r.mayHaveLiteralQuotes(index, text):
 			builder.setError(fmt.Errorf("%s is %#.64q in quotes, which may be part of the value: pass --dialect postgres "+
 				"for a database's text format, or --dialect csv to remove them", r.columns[index].name, text))
-		case text == "" || r.columns[index].role == ignoredRole:
+		case r.columns[index].role == ignoredRole:
+		case text == "":
+			builder.setMissing(r.columns[index])
 		case r.mayHaveEscapes(text):
 			builder.setError(fmt.Errorf("%s is %#.64q, whose backslash may start an escape: pass --dialect postgres "+
 				"for a database's text format, or --dialect csv to keep backslashes", r.columns[index].name, text))
 		case text == nullMarker:
 			builder.setError(fmt.Errorf("%s is %s, which a database writes for NULL: "+
-				"pass --dialect postgres for its text format, leave the cell empty, or write it as '%[2]s", r.columns[index].name, text))
+				"pass --dialect postgres for its text format, leave the cell empty, or %s", r.columns[index].name, text, r.adviseEscape(text)))
 		case r.columns[index].role == idRole && isTotalLabel(text):
-			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or write the id as '%s", text, text))
+			builder.setError(fmt.Errorf("id is %q, which suggests a summary row: delete the row, or %s", text, r.adviseEscape(text)))
 		case r.columns[index].role.isText() && isRoundedNumber(text):
 			builder.setError(
 				fmt.Errorf(
 					"%s is %q, which suggests a number that a spreadsheet rounded, or pandas did: load the column as text there, "+
-						"or write the cell as '%[2]s", r.columns[index].name, text))
+						"or %s", r.columns[index].name, text, r.adviseEscape(text)))
 		case r.columns[index].role.isText() && isWidenedInteger(text):
 			builder.setError(fmt.Errorf("%s is %q, which may be an integer that pandas stored as a float: "+
-				"give the column the type Int64 there, or write the cell as '%[2]s", r.columns[index].name, text))
+				"give the column the type Int64 there, or %s", r.columns[index].name, text, r.adviseEscape(text)))
 		case r.columns[index].role == listRole && isFloatList(text, r.options.ListSeparator):
 			builder.setError(fmt.Errorf("%s is %.64q, which may be integers that pandas stored as floats: "+
 				"give them the type Int64 there, or write the list as JSON strings", r.columns[index].name, text))
-		case r.columns[index].role.isText() && strings.Contains(text, replacementCharacter) && unescapeCell(text) == text:
-			builder.setError(fmt.Errorf("%s is %.64q, whose U+FFFD suggests damaged text: repair it, or write the cell as %.70s",
-				r.columns[index].name, text, escapeCell(text)))
+		case r.columns[index].role.isText() && strings.Contains(text, replacementCharacter) &&
+			(unescapeCell(text) == text || r.options.Apostrophes == TextApostrophes):
+			builder.setError(fmt.Errorf("%s is %.64q, whose U+FFFD suggests damaged text: repair it, or %s",
+				r.columns[index].name, text, r.adviseEscape(text)))
 		case r.columns[index].role.isText() && strings.Contains(text, "\x00"):
 			builder.setError(fmt.Errorf("%s is %.64q, whose NUL bytes suggest UTF-16 in a UTF-8 file: "+
-				"convert it, or write the cell as %.70s", r.columns[index].name, text, escapeCell(text)))
+				"convert it, or %s", r.columns[index].name, text, r.adviseEscape(text)))
 		default:
-			builder.setCell(r.columns[index], cell{text: unescapeCell(text)})
+			r.setEscapedCell(&builder, r.columns[index], text)
 		}
 	}
 	row := builder.buildRow(r.lastLine)

@@ -153,7 +153,7 @@ func TestListTextIsReadExactlyOrRejected(t *testing.T) {
 		actual, err := readListCell(t, CSV, test.text, test.separator)
 		require.Equal(t, test.expected, actual, "%s: %v", test.text, err)
 	}
-	records, err := readRecords(CSV, "id,seller\na,77.0\nb,'77.0", newOptions(t, record.DefaultFieldTypes))
+	records, err := readRecords(CSV, "id,seller\na,77.0\nb,'77.0", newEscapeOptions(t))
 	require.ErrorContains(t, err, `2: seller is "77.0"`)
 	require.Equal(t, "77.0", records[0].Fields["seller"].GetKeyword())
 }
@@ -325,7 +325,7 @@ func TestLaterHeaderIsNeverMissed(t *testing.T) {
 
 func TestExponentOfPandasIsNoKeyword(t *testing.T) {
 	for _, text := range []string{"1.2345678901234568e+18", "-1e+16"} {
-		records, err := readRecords(CSV, "id,seller\na,"+text+"\nb,'"+text, newOptions(t, record.DefaultFieldTypes))
+		records, err := readRecords(CSV, "id,seller\na,"+text+"\nb,'"+text, newEscapeOptions(t))
 		require.ErrorContains(t, err, "rounded")
 		require.Len(t, records, 1)
 		require.Equal(t, text, records[0].Fields["seller"].GetKeyword())
@@ -382,7 +382,7 @@ func TestJoinedLinesAreToldFromBadRows(t *testing.T) {
 }
 
 func TestNullMarkerIsNoKeyword(t *testing.T) {
-	options := newOptions(t, record.DefaultFieldTypes)
+	options := newEscapeOptions(t)
 	options.IgnoredColumns = []string{"note"}
 	records, err := readRecords(CSV, "id,seller,note\na,\\N,\n\\N,s,\nb,"+escapeCell(`\N`)+",\\N\n", options)
 	require.ErrorContains(t, err, "which a database writes for NULL")

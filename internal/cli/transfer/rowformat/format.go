@@ -96,8 +96,9 @@ type ReadOptions struct {
 	// HasSameColumns says that every header in a CSV input has the columns of the first.
 	HasSameColumns bool
 	// IsComplete says that a stream does not end inside a row.
-	IsComplete bool
-	Dialect    Dialect
+	IsComplete  bool
+	Dialect     Dialect
+	Apostrophes Apostrophes
 }
 
 // decodeText converts input to UTF-8 as its byte order mark says, if it has one.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
@@ -141,16 +142,19 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		}
 	}
 	for _, member := range r.members {
-		// The API's records have these keys, which a write cannot set.
-		if isNested && (member.key == "version" || member.key == "distance" || member.key == "score") {
-			continue
+		if isNested {
+			if isResult, err := r.isResultKey(member.key); err != nil {
+				return err
+			} else if isResult {
+				continue
+			}
 		}
 		if isNested && member.key == sourceVersionName {
 			member.key = getSourceVersionColumn(r.options.Schema)
 		}
 		// A put clears what it omits, apart from embeddings.
-		if member.value == jsonNull && r.options.Mode == Replace && !strings.HasPrefix(member.key, embeddingPrefix) {
-			builder.hasNullEmbedding = builder.hasNullEmbedding || member.key == "embedding"
+		if member.value == jsonNull && r.options.Mode == Replace && !strings.HasPrefix(normalizeName(member.key), "embedding") &&
+			!isSourceVersionColumn(r.options.Schema, member.key) {
 			continue
 		}
 		if err := r.setMember(member, builder); err != nil {
@@ -164,6 +168,23 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 		r.checkedKeys = slices.Clone(r.ignoredKeys)
 	}
 	return nil
+}
+
+// isResultKey reports whether key, beside a fields object, is one that the API's records have and a write cannot set.
+func (r *jsonLinesReader) isResultKey(key string) (bool, error) {
+	if key != "version" && key != "distance" && key != "score" || findName(r.options.PayloadColumns, key) >= 0 {
+		return false, nil
+	}
+	// Each record of the API has a version.
+	hasVersion := slices.ContainsFunc(r.members, func(member jsonMember) bool {
+		return member.key == "version" && integerPattern.MatchString(member.value)
+	})
+	isField := slices.ContainsFunc(r.options.Schema.Fields, func(field record.Field) bool { return normalizeName(field.Name) == key })
+	if isField && !hasVersion && findName(r.options.IgnoredColumns, key) < 0 {
+		return false, fmt.Errorf("key %q is beside fields, so it may be the field or the %[1]s of a result: "+
+			"move it into fields, or remove it", key)
+	}
+	return true, nil
 }
 
 // readMembers sets r.members, and reports whether line has a fields object.

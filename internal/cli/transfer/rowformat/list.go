@@ -27,6 +27,7 @@ const floatExpression = `(?:\d+\.?\d*(?:[eE][-+]\d+)?|inf|nan)`
 var (
 	postgresElementPattern = regexp.MustCompile(postgresElementExpression)
 	postgresArrayPattern   = regexp.MustCompile(`^\{` + postgresElementExpression + `(?:,` + postgresElementExpression + `)*\}$`)
+	postgresEscapePattern  = regexp.MustCompile(`\\(.)`)
 	// nullElements are the unquoted forms of a missing element in JSON, SQL, Python and pandas.
 	nullElements = []string{"null", "NULL", "None", "nan", "NaN", "NaT", "<NA>"}
 	// numberArrayPattern matches what NumPy prints between the brackets of several numbers.
@@ -104,28 +105,11 @@ func parseSpacedElements(content string) ([]string, error) {
 	})
 }
 
-// hasNumPyLayout reports whether content has the padding or the line breaks with which NumPy prints numbers.
-func hasNumPyLayout(content string, numbers []string) bool {
-	// NumPy breaks a line of 75 columns, of which two are for brackets.
-	const maxLineLength = 73
-	content = strings.ReplaceAll(content, "\r\n", "\n")
-	width := len(slices.MaxFunc(numbers, func(a, b string) int { return len(a) - len(b) }))
-	padded := make([]string, len(numbers))
-	for index, number := range numbers {
-		padded[index] = fmt.Sprintf("%*s", min(width, maxLineLength), number)
-	}
-	if lineLength := strings.IndexByte(content, '\n'); lineLength >= 0 && lineLength+1+width <= maxLineLength {
-		return false
-	}
-	unwrapped, unpadded := strings.ReplaceAll(content, "\n ", " "), strings.Join(numbers, " ")
-	return content != unpadded && (unwrapped == unpadded || unwrapped == strings.Join(padded, " "))
-}
-
 // parseNumberArray parses the content of [32 34], which is two numbers from NumPy, or one keyword from DuckDB.
 // DuckDB quotes a keyword with outer white space.
 func parseNumberArray(content, separator string) ([]string, error) {
 	numbers := strings.Fields(content)
-	isNumPy := separator == " " || content != strings.TrimSpace(content) || hasNumPyLayout(content, numbers)
+	isNumPy := separator == " " || content != strings.TrimSpace(content)
 	switch {
 	case !isNumPy && separator != "" && isUnquotedKeyword(content):
 		return []string{content}, nil
@@ -144,9 +128,9 @@ func parseNumberArray(content, separator string) ([]string, error) {
 // parseArrayOrSet parses the content of an array from PostgreSQL, which may also be a set from Python.
 func parseArrayOrSet(content string) ([]string, error) {
 	elements := postgresElementPattern.FindAllString(content, -1)
-	if keywords, err := parseElements(content, parseLiteral); err == nil && len(keywords) == len(elements) {
-		return keywords, nil
-	} else if err == nil {
+	// The readings differ only if an apostrophe starts an element.
+	startsWithApostrophe := func(element string) bool { return element[0] == '\'' }
+	if _, err := parseElements(content, parseLiteral); err == nil && slices.ContainsFunc(elements, startsWithApostrophe) {
 		return nil, fmt.Errorf(" is \"{%.64s}\", whose apostrophes may be quotes or text: write the list as JSON", content)
 	}
 	for index, element := range elements {
@@ -157,6 +141,20 @@ func parseArrayOrSet(content string) ([]string, error) {
 		var err error
 		if elements[index], err = parseElement(element); err != nil {
 			return nil, fmt.Errorf("[%d]%w", index, err)
+		}
+	}
+	return elements, nil
+}
+
+// parsePostgresArray parses text that matches postgresArrayPattern and that PostgreSQL has written.
+func parsePostgresArray(text string) ([]string, error) {
+	elements := postgresElementPattern.FindAllString(text, -1)
+	for index, element := range elements {
+		if element == "NULL" {
+			return nil, fmt.Errorf("[%d] is NULL, expected a keyword: remove it with array_remove", index)
+		}
+		if element[0] == '"' {
+			elements[index] = postgresEscapePattern.ReplaceAllString(element[1:len(element)-1], "$1")
 		}
 	}
 	return elements, nil

@@ -46,7 +46,7 @@ func TestListsLoadAsProgramsAndPeopleSaveThem(t *testing.T) {
 		{CSV, "", []string{"007", "", "None"}, []string{`[007, '', 'None']`}},
 		{CSV, "", []string{"'90s", "men's, new", "'n'"}, []string{`{'90s,"men's, new",'n'}`}},
 		{CSV, "", []string{"'n'", "kids"}, []string{`{'n',kids}`}},
-		{CSV, "", []string{"a", "b"}, []string{`{'a', 'b'}`, `{'a','b'}`}},
+		{CSV, "", []string{"a", "b"}, []string{`{'a', 'b'}`}},
 		{CSV, "", []string{"(none)"}, []string{`(none)`}},
 		{CSV, "", []string{"41,5", "42"}, []string{`41,5|42`}},
 		{CSV, "", []string{}, []string{`[]`, `{}`, `()`, `set()`}},
@@ -72,6 +72,8 @@ func TestAmbiguousAndMalformedListsAreRejected(t *testing.T) {
 			`['41', None]`:       `sizes[1] is None, expected a keyword`,
 			`{41,,42}`:           `sizes[1] is empty`,
 			`{'90s,kids'}`:       `apostrophes may be quotes or text`,
+			`{'x'}`:              `apostrophes may be quotes or text`,
+			`{'a','b'}`:          `apostrophes may be quotes or text`,
 			`{'90s,NULL}`:        `sizes[1] is NULL`,
 			`["41", "42"`:        `expected a closing bracket`,
 			`["41, 42]`:          `expected a closing quote`,
@@ -114,20 +116,41 @@ func TestUnquotedElementKeepsUnicodeSpaces(t *testing.T) {
 	}
 }
 
-func TestNumbersAreSplitOnlyInTheLayoutOfNumPy(t *testing.T) {
-	for _, text := range []string{"[0\n1]", "[0\n 1]", "[0\t1]", "[0  1]", "[0\r1]", "[10   1]"} {
-		for _, separator := range []string{"", "|"} {
-			_, err := readListCell(t, CSV, text, separator)
-			require.ErrorContains(t, err, "one keyword or several", text)
-		}
-	}
+// U15: DuckDB writes a list of one keyword with these bytes too, unless the keyword has outer white space.
+func TestNumbersAreSplitOnlyAtADeclaredSeparator(t *testing.T) {
 	for _, content := range []string{
-		"10  1", "-1  2", " 1 10", strings.Repeat("7 ", 36) + "7\n 7", strings.Repeat("10 ", 23) + "10\n  1",
-		strings.Repeat("4006381333931 ", 4) + "4006381333931\n 4006381333931 7",
+		"0\n1", "0\n 1", "0\t1", "0  1", "0\r1", "10   1", "10  1", "-1  2", strings.Repeat("7 ", 36) + "7\n 7",
+		strings.Repeat("10 ", 23) + "10\n  1", strings.Repeat("4006381333931 ", 4) + "4006381333931\n 4006381333931 7",
 	} {
-		actual, err := readListCell(t, CSV, "["+content+"]", "")
+		for _, separator := range []string{"", "|"} {
+			_, err := readListCell(t, CSV, "["+content+"]", separator)
+			require.ErrorContains(t, err, "one keyword or several", content)
+		}
+		actual, err := readListCell(t, CSV, "["+content+"]", " ")
 		require.NoError(t, err, content)
 		require.Equal(t, strings.Fields(content), actual)
+	}
+	actual, err := readListCell(t, CSV, "[ 1 10]", "")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1", "10"}, actual)
+}
+
+// R323
+func TestPostgresArraysAreReadAsWritten(t *testing.T) {
+	options := newOptions(t, map[string]string{"sizes": "keyword_list"})
+	options.Dialect = PostgresDialect
+	for text, expected := range map[string][]string{
+		`{9.5,10.0}`: {"9.5", "10.0"}, `{None,nan,"NULL"}`: {"None", "nan", "NULL"}, `{'90s,kids'}`: {"'90s", "kids'"},
+		`{'x'}`: {"'x'"}, `{"a\\"b\\\\n","c\nd",""}`: {`a"b\n`, "c\nd", ""},
+	} {
+		records, err := readRecords(CSV, "id\tsizes\na\t"+text+"\n", options)
+		require.NoError(t, err, text)
+		require.Equal(t, expected, records[0].Fields["sizes"].GetKeywordList().GetKeywords())
+	}
+	for _, text := range []string{`{a,NULL}`, `{{a},{b}}`} {
+		records, err := readRecords(CSV, "id\tsizes\na\t"+text+"\n", options)
+		require.Error(t, err, text)
+		require.Empty(t, records)
 	}
 }
 

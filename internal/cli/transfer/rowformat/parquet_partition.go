@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/lagbound/lagbound/internal/base/fieldtype"
 )
 
 const (
@@ -49,9 +51,10 @@ type partition struct {
 
 // partitionCell is a partition's value, or the error that rejects each row of its file.
 type partitionCell struct {
-	column column
-	value  cell
-	err    error
+	column    column
+	value     cell
+	isMissing bool
+	err       error
 }
 
 // parsePartitions returns the columns in directoryNames such as category=shoes, as the writer of file encodes them.
@@ -105,14 +108,16 @@ func HasSplitPartition(input io.ReaderAt, size int64, directoryNames []string) b
 	return err == nil && slices.ContainsFunc(partitions, func(p partition) bool { return p.suffix != "" })
 }
 
-// appendCell appends the value of p for destination to cells, unless it is missing or ignored.
+// appendCell appends the value of p for destination to cells, unless it is ignored.
 func (p partition) appendCell(cells []partitionCell, destination column, options *ReadOptions) ([]partitionCell, error) {
 	result := partitionCell{column: destination, value: cell{text: p.text}}
 	const hint = "store the column in the files too, or, if it is text, name it in --text-partitions"
 	isPayloadMember := destination.role == payloadMemberRole
 	switch {
-	case destination.role == ignoredRole || p.isNull:
+	case destination.role == ignoredRole:
 		return cells, nil
+	case p.isNull:
+		result.isMissing = true
 	case p.suffix != "":
 		return nil, fmt.Errorf("partition %s has a slash between %.64q and %.64q, which fastparquet also writes for "+
 			"a backslash: write the files with pyarrow", p.name, p.text, p.suffix)
@@ -124,21 +129,21 @@ func (p partition) appendCell(cells []partitionCell, destination column, options
 		result.value.isJSON = true
 	case p.kind == stringKind:
 	case p.kind == durationKind && jsonNumberPattern.MatchString(p.text):
-		return nil, fmt.Errorf("partition %s %w", p.name, newTypeError("duration"))
+		return nil, fmt.Errorf("partition %s %w", p.name, newTypeError(destination, "duration"))
 	case isPayloadMember && p.kind == otherNumberKind && jsonNumberPattern.MatchString(p.text),
 		isPayloadMember && p.kind == booleanKind && printedBooleanPattern.MatchString(p.text):
 		result.value = cell{text: strings.ToLower(p.text), isJSON: true}
 	case (p.kind == float64Kind || p.kind == float32Kind) && printedFloatPattern.MatchString(p.text):
 		number, _ := strconv.ParseFloat(p.text, 64) // An overflow gives an infinity, which setCell rejects.
-		if math.IsNaN(number) {
-			return cells, nil
-		}
+		result.isMissing = math.IsNaN(number)
 		value := parquet.DoubleValue(number)
 		if p.kind == float32Kind {
 			value = parquet.FloatValue(float32(number))
 		}
 		if destination.role.isText() || destination.role == int64Role || isPayloadMember {
 			result.value = convertPrimitive(value)
+		} else if destination.fieldType == fieldtype.Float64 {
+			result.value = convertExactFloat(value)
 		}
 	case slices.Contains(ambiguousPartitions, p.text):
 		result.err = fmt.Errorf("partition %s is %q, which may be a missing value: %s", p.name, p.text, hint)

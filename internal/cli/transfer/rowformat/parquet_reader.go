@@ -36,6 +36,7 @@ type parquetColumn struct {
 	elementLevel int
 	isInt32      bool
 	isJSON       bool
+	isFloat16    bool
 }
 
 // ParquetReader reads a Parquet file, holding one page of each column in memory.
@@ -90,7 +91,7 @@ func NewParquetReader(
 	}
 	timeTypes := readArrowTimeTypes(file, len(leaves))
 	for index, leaf := range leaves {
-		resolved, err := newParquetColumn(columns[index], leaf, timeTypes[index])
+		resolved, err := newParquetColumn(columns[index], leaf, timeTypes[index], hasOnlyNulls(file, leaf))
 		if err != nil {
 			return nil, fmt.Errorf("column %q %w", names[index], err)
 		}
@@ -145,21 +146,37 @@ func getLeafName(leaf *parquet.Column, options ReadOptions) string {
 func isStructName(name string) bool { return name == "fields" || name == "embeddings" }
 
 // newTypeError continues a sentence that starts with the column's name.
-func newTypeError(typeName string) error {
+func newTypeError(destination column, typeName string) error {
+	if destination.fieldType == fieldtype.Timestamp {
+		return fmt.Errorf("has type %s, expected a timestamp with a time zone: cast it to one, "+
+			"and in Spark set spark.sql.parquet.outputTimestampType to TIMESTAMP_MICROS", typeName)
+	}
 	return fmt.Errorf("has type %s, expected a string, an integer or a floating-point number: "+
 		"cast it, a time to Unix seconds for example", typeName)
 }
 
+// hasOnlyNulls reports whether the statistics of file show that leaf has no value.
+func hasOnlyNulls(file *parquet.File, leaf *parquet.Column) bool {
+	return !slices.ContainsFunc(file.Metadata().RowGroups, func(group format.RowGroup) bool {
+		chunk := &group.Columns[leaf.Index()].MetaData
+		return chunk.Statistics.NullCount != chunk.NumValues
+	})
+}
+
 // newParquetColumn takes the element of readArrowTimeTypes for leaf as timeType.
-func newParquetColumn(destination column, leaf *parquet.Column, timeType string) (parquetColumn, error) {
-	result := parquetColumn{column: destination, isInt32: leaf.Type().Kind() == parquet.Int32}
+func newParquetColumn(destination column, leaf *parquet.Column, timeType string, isEmpty bool) (parquetColumn, error) {
+	result := parquetColumn{column: destination, isInt32: leaf.Type().Kind() == parquet.Int32, isFloat16: isFloat16(leaf.Type())}
 	if destination.role == ignoredRole {
 		return result, nil
 	}
 	result.convertValue = selectConverter(leaf.Type())
+	if destination.fieldType == fieldtype.Float64 && isFloat(leaf.Type()) {
+		result.convertValue = convertExactFloat
+	}
 	timestampType, isTimestamp := getLogicalType(leaf.Type()).(*format.TimestampType)
 	if isTimestamp && destination.fieldType == fieldtype.Timestamp {
-		if !timestampType.IsAdjustedToUTC {
+		// pandas gives a column of only NaT no time zone.
+		if !timestampType.IsAdjustedToUTC && !isEmpty {
 			return result, errors.New("has timestamps without a time zone: give it one, with tz_localize in pandas for example")
 		}
 		result.convertValue = func(value parquet.Value) cell { return convertTimestamp(value, timestampType) }
@@ -167,9 +184,9 @@ func newParquetColumn(destination column, leaf *parquet.Column, timeType string)
 	_, result.isJSON = getLogicalType(leaf.Type()).(*format.JsonType)
 	switch {
 	case result.convertValue == nil:
-		return result, newTypeError(leaf.Type().String())
+		return result, newTypeError(destination, leaf.Type().String())
 	case timeType != "":
-		return result, newTypeError(timeType)
+		return result, newTypeError(destination, timeType)
 	case leaf.MaxRepetitionLevel() == 0:
 	case destination.role != embeddingRole && destination.role != listRole || !isFlatList(leaf):
 		return result, errors.New("is a list, expected one value in each row, or a flat list for embedding or a keyword_list")
@@ -273,6 +290,21 @@ func convertFloat(value float64, bitSize int, exactLimit float64) cell {
 	return cell{strconv.FormatFloat(value, 'f', -1, bitSize), true}
 }
 
+// convertExactFloat returns the text of the float64 that equals value, which is a FLOAT16, FLOAT or DOUBLE.
+func convertExactFloat(value parquet.Value) cell {
+	return convertFloat(widenFloat(value), 64, maxExactFloat)
+}
+
+func widenFloat(value parquet.Value) float64 {
+	switch value.Kind() {
+	case parquet.FixedLenByteArray:
+		return float64(decodeFloat16(value))
+	case parquet.Float:
+		return float64(value.Float())
+	}
+	return value.Double()
+}
+
 func convertUnsigned(value parquet.Value) cell {
 	if value.Kind() == parquet.Int32 {
 		return cell{strconv.FormatUint(uint64(value.Uint32()), 10), true}
@@ -287,6 +319,9 @@ func convertTimestamp(value parquet.Value, timestampType *format.TimestampType) 
 		instant = time.UnixMilli(value.Int64())
 	case *format.MicroSeconds:
 		instant = time.UnixMicro(value.Int64())
+	}
+	if !timestampType.IsAdjustedToUTC {
+		return cell{text: instant.UTC().Format(time.DateTime)}
 	}
 	return cell{text: instant.UTC().Format(time.RFC3339Nano)}
 }
@@ -334,13 +369,18 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 			source.setKeywordList(&builder, values)
 		case source.elementLevel > 0:
 			source.setEmbedding(&builder, values)
-		case !isMissing(values[0]):
+		case source.isMissing(values[0]):
+			builder.setMissing(source.column)
+		default:
 			source.setValue(&builder, values[0])
 		}
 	}
 	for _, partition := range r.partitionCells {
-		builder.setError(partition.err)
-		builder.setCell(partition.column, partition.value)
+		if builder.setError(partition.err); partition.isMissing {
+			builder.setMissing(partition.column)
+		} else {
+			builder.setCell(partition.column, partition.value)
+		}
 	}
 	r.pending = r.pending[1:]
 	r.position++
@@ -348,8 +388,9 @@ func (r *ParquetReader) ReadRow() (row Row, err error) {
 }
 
 // isMissing also accepts NaN, which is how NumPy marks a missing number.
-func isMissing(value parquet.Value) bool {
-	return value.IsNull() || value.Kind() == parquet.Double && math.IsNaN(value.Double())
+func (c *parquetColumn) isMissing(value parquet.Value) bool {
+	hasFloat := c.isFloat16 || value.Kind() == parquet.Float || value.Kind() == parquet.Double
+	return value.IsNull() || hasFloat && math.IsNaN(widenFloat(value))
 }
 
 func (r *ParquetReader) fillPending() error {
@@ -385,10 +426,11 @@ func (c *parquetColumn) setValue(builder *rowBuilder, value parquet.Value) {
 	}
 }
 
-// setKeywordList leaves the field absent for a null, but not for an empty list.
+// setKeywordList takes a null for a missing value, but not an empty list.
 func (c *parquetColumn) setKeywordList(builder *rowBuilder, values []parquet.Value) {
 	switch level := values[0].DefinitionLevel(); {
 	case level < c.elementLevel-1:
+		builder.setMissing(c.column)
 		return
 	case level < c.elementLevel:
 		values = nil
@@ -406,7 +448,7 @@ func (c *parquetColumn) setKeywordList(builder *rowBuilder, values []parquet.Val
 }
 
 func (c *parquetColumn) parseElement(value parquet.Value) (string, error) {
-	if isMissing(value) {
+	if c.isMissing(value) {
 		return "", errors.New(" is null, expected a keyword")
 	}
 	element := c.convertValue(value)
@@ -422,9 +464,10 @@ func (c *parquetColumn) parseElement(value parquet.Value) (string, error) {
 	return parseKeyword(element)
 }
 
-// setEmbedding leaves the embedding absent for a null or empty list.
+// setEmbedding takes a null or an empty list for a missing value.
 func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value) {
 	if values[0].DefinitionLevel() < c.elementLevel {
+		builder.setMissing(c.column)
 		return
 	}
 	embedding := make([]float32, len(values))

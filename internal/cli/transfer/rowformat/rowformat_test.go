@@ -29,6 +29,13 @@ func newOptions(t require.TestingT, fieldTypes map[string]string) ReadOptions {
 	return ReadOptions{Schema: schema, Mode: Replace}
 }
 
+// newEscapeOptions is for a CSV file with the default fields, whose apostrophes are escapes.
+func newEscapeOptions(t require.TestingT) ReadOptions {
+	options := newOptions(t, record.DefaultFieldTypes)
+	options.Apostrophes = EscapeApostrophes
+	return options
+}
+
 // readRecords returns the valid rows, and the errors of the others and of the file.
 func readRecords(format Format, data string, options ReadOptions) (records []*lagboundv1.Record, failures error) {
 	var reader Reader
@@ -214,7 +221,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{JSONLines, `[{"id":"a"}]`, "jq -c '.[]'", 0},
 		{Parquet, "PAR1 truncated", "invalid or truncated", 0},
 	} {
-		records, err := readRecords(test.format, test.data, newOptions(t, record.DefaultFieldTypes))
+		records, err := readRecords(test.format, test.data, newEscapeOptions(t))
 		require.ErrorContains(t, err, test.expected, "%.80q", test.data)
 		require.Len(t, records, test.validCount, "%.80q", test.data)
 	}
