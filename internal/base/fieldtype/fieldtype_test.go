@@ -70,10 +70,22 @@ func TestTimestampsAreReturnedInUTC(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, expected, FormatText(Timestamp.EncodeMessage(stored)))
 	}
-	for _, cell := range []string{"2027-01-09 13:00:00+01", "2027-01-09 12:00:00.000+00:00", "2027-01-09T06:30:00-0530"} {
+	for _, cell := range []string{
+		"2027-01-09 13:00:00+01", "2027-01-09 12:00:00.000+00:00", "2027-01-09T06:30:00-0530", "2027-01-09t12:00:00z",
+		"2027-01-09 12:00:00 UTC", "2027-01-09 13:00:00 +01:00", "2027-01-09 13:00:00 +0100", "2027-01-09T13:00+01:00",
+		"2027-01-09T12:00Z", "2027-01-09 12:53:28+00:53:28", "2027-01-09 11:15:30-00:44:30",
+	} {
 		parsed, err := Timestamp.ParseText(cell)
 		require.NoError(t, err)
 		require.Equal(t, "2027-01-09T12:00:00Z", FormatText(parsed))
+	}
+}
+
+func TestBoolAcceptsTheFloatsOfPandas(t *testing.T) {
+	for text, expected := range map[string]string{"1.0": "true", "0.0": "false"} {
+		parsed, err := Bool.ParseText(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, FormatText(parsed))
 	}
 }
 
@@ -95,8 +107,11 @@ func TestInvalidValuesAreRefused(t *testing.T) {
 		}
 	}
 	for fieldType, texts := range map[*Type][]string{
-		Float64: {"", "4,5", "NaN", "inf", "0x1p2", "1_0", "1e999"}, Bool: {"", "2", "yes"},
-		Timestamp: {"1799496000", "2027-01-09", "2027-01-09 12:00:00"},
+		Float64: {"", "4,5", "NaN", "inf", "0x1p2", "1_0", "1e999"}, Bool: {"", "2", "yes", "2.0", "0.5"},
+		Timestamp: {
+			"1799496000", "2027-01-09", "2027-01-09 12:00:00", "2027-01-09 12:00", "2027-01-09 12:00:00 CST",
+			"2027-01-09 12:00:00 UTC+1", "2027-01-09 12:00:00 +24", "2027-01-09 12:00:00 +01:60",
+		},
 	} {
 		for _, text := range texts {
 			_, err := fieldType.ParseText(text)

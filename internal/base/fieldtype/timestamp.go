@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,8 +29,9 @@ const minTimestampMicros, maxTimestampMicros = -62_135_596_800_000_000, 253_402_
 var (
 	// rfc3339Pattern excludes what time.Parse accepts beyond RFC 3339, such as the offset +24:00.
 	rfc3339Pattern = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(?:\.\d+)?(?:Z|[+-](?:[01]\d|2[0-3]):[0-5]\d)$`)
-	// shortOffsetPattern matches a time whose offset lacks its minutes or its colon.
-	shortOffsetPattern = regexp.MustCompile(`^(.{19,}[+-]\d\d)(\d\d)?$`)
+	// printedTimePattern captures a date, a time, its seconds, and the hours, minutes and seconds of an offset.
+	printedTimePattern = regexp.MustCompile(
+		`(?i)^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:\d\d(?:\.\d+)?)?(?:Z| UTC| ?([+-]\d\d)(?:(\d\d)|:(\d\d)(?::([0-5]\d))?)?)$`)
 )
 
 // NewTimestamp returns the message of a Timestamp.
@@ -62,13 +64,17 @@ func decodeTimestamp(message *lagboundv1.Value, _ []byte) (record.Value, error) 
 	return record.NewInt64(unixMicros), nil
 }
 
-// parseTimestamp also accepts what pandas and databases write, such as 2027-01-09 12:00:00+01.
+// parseTimestamp also accepts what pandas, Java and databases write, such as 2027-01-09 12:00:00+01.
 func parseTimestamp(text string) (*lagboundv1.Value, error) {
-	normalized := strings.Replace(text, " ", "T", 1)
-	if match := shortOffsetPattern.FindStringSubmatch(normalized); match != nil {
-		normalized = match[1] + ":" + cmp.Or(match[2], "00")
+	var unixMicros int64
+	var isValid bool
+	if match := printedTimePattern.FindStringSubmatch(text); match != nil {
+		offset := cmp.Or(match[4], "+00") + ":" + cmp.Or(match[5], match[6], "00")
+		unixMicros, isValid = parseRFC3339(match[1] + "T" + match[2] + cmp.Or(match[3], ":00") + offset)
+		// PostgreSQL prints the seconds of an offset, which times before standard time zones have.
+		offsetSeconds, _ := strconv.ParseInt(offset[:1]+cmp.Or(match[7], "0"), 10, 64)
+		unixMicros -= offsetSeconds * time.Second.Microseconds()
 	}
-	unixMicros, isValid := parseRFC3339(normalized)
 	if !isValid {
 		return nil, fmt.Errorf(" is %.64q, expected %s", text, timestampDescription)
 	}
