@@ -179,8 +179,8 @@ func (f *suggestionFinder) confirmWithRetry(ctx context.Context, candidates []*s
 
 // findMatches sets the keys of each candidate to at most matchCount matches.
 func (f *suggestionFinder) findMatches(ctx context.Context, candidates []*suggestionCandidate, matchCount int) error {
-	if len(candidates) == 0 {
-		return nil
+	if err := f.text.finishStep(); err != nil || len(candidates) == 0 {
+		return err
 	}
 	queries := make([]*peerpb.TextQuery, len(candidates))
 	for i, candidate := range candidates {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
@@ -29,7 +31,9 @@ type textAnalysis struct {
 // textResources is what all requests with text share.
 type textResources struct {
 	statistics *textstats.Manager
-	mutex      sync.Mutex
+	// slots is that of each textMeter.
+	slots *semaphore.Weighted
+	mutex sync.Mutex
 	// analysis is that of the last schema, because thousands of synonyms take milliseconds to parse.
 	analysis *textAnalysis
 }
@@ -54,7 +58,9 @@ func (r *textResources) getAnalysis(schema *record.Schema) (*textAnalysis, error
 // textSession analyzes the queries and records of one request. It is not safe for concurrent use.
 type textSession struct {
 	*textAnalysis
+	// statistics reports to meter.
 	statistics *termstats.Statistics
+	meter      textMeter
 	batch      *bm25.Batch
 	texts      [][]byte
 	initials   analyzer.Initials
@@ -67,13 +73,20 @@ func (s *session) openText(ctx context.Context) (closeText func(), _ error) {
 		return nil, apierror.New(apierror.Unavailable, "this node cannot analyze text: %v", err)
 	}
 	batch := analysis.batches.Get().(*bm25.Batch)
-	s.text = &textSession{textAnalysis: analysis, statistics: s.textResources.statistics.WaitForStatistics(ctx), batch: batch}
-	return func() { s.text = nil; analysis.batches.Put(batch) }, nil
+	s.text = &textSession{textAnalysis: analysis, meter: textMeter{ctx: ctx, slots: s.textResources.slots}, batch: batch}
+	s.text.statistics = s.textResources.statistics.WaitForStatistics(ctx).WithMeter(&s.text.meter)
+	return func() { s.text.releaseSlot(); s.text = nil; analysis.batches.Put(batch) }, nil
 }
 
-// analyzeRecord makes the current text of base the only document of batch.
+// analyzeRecord makes the current text of base the only document of batch. It omits the text once the meter has
+// ended the request.
 func (t *textSession) analyzeRecord(batch *bm25.Batch, base *record.Record) {
 	t.texts = t.kind.AppendTexts(t.texts[:0], base.Parts.GetText())
+	for i, text := range t.texts {
+		if !t.meter.AddWork(analyzer.EstimateNanoseconds(text)) {
+			t.texts[i] = nil
+		}
+	}
 	batch.Reset()
 	batch.AddDocument(t.texts)
 }

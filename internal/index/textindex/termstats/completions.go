@@ -45,10 +45,10 @@ func (s *Statistics) FindCompletions(prefix string, limit int) []Word {
 		words = selectMostFrequent(func(yield func([]byte, int) bool) {
 			iteratePrefix(s.words, prefix, nil)(func(word []byte, frequency int) bool {
 				wordCount++
-				return yield(word, frequency)
+				return s.addWork(stringNanoseconds) && yield(word, frequency)
 			})
 		}, nil, MaxCompletions)
-		if wordCount >= minCachedWords {
+		if wordCount >= minCachedWords && s.addWork(0) {
 			s.completions.addEntry(prefix, words)
 		}
 	}

@@ -31,7 +31,7 @@ func countAllowedEdits(word string) int {
 // has no corrections.
 func (s *Statistics) FindCorrections(word string, limit int) (corrections []Word) {
 	for editCount := 1; editCount <= countAllowedEdits(word) && len(corrections) < limit; editCount++ {
-		words := iterateNearStrings(s.words, word, editCount)
+		words := s.iterateNearStrings(s.words, word, editCount)
 		for _, found := range selectMostFrequent(words, nil, limit+1) {
 			if found.Text != word && len(corrections) < limit && !slices.Contains(corrections, found) {
 				corrections = append(corrections, found)
@@ -42,9 +42,22 @@ func (s *Statistics) FindCorrections(word string, limit int) (corrections []Word
 }
 
 // iterateNearStrings yields the strings of set that are within editCount edits of word, and have its first letter.
-func iterateNearStrings(set *vellum.FST, word string, editCount int) Frequencies {
+func (s *Statistics) iterateNearStrings(set *vellum.FST, word string, editCount int) Frequencies {
 	_, firstLetterBytes := utf8.DecodeRuneInString(word)
-	return iteratePrefix(set, word[:firstLetterBytes], newEditAutomaton(word, editCount))
+	return iteratePrefix(set, word[:firstLetterBytes], meteredAutomaton{newEditAutomaton(word, editCount), s})
+}
+
+// meteredAutomaton matches nothing once the meter of statistics has ended the search.
+type meteredAutomaton struct {
+	*editAutomaton
+	statistics *Statistics
+}
+
+func (a meteredAutomaton) Accept(state int, input byte) int {
+	if !a.statistics.addWork(transitionNanoseconds) {
+		return deadState
+	}
+	return a.editAutomaton.Accept(state, input)
 }
 
 // editState describes an input of letterCount letters, and the first bytes of another.

@@ -67,6 +67,9 @@ func (s *Statistics) DeriveCorrections(word string, stemWord StemFunction, limit
 		return cmp.Or(distances, b.Frequency-a.Frequency, strings.Compare(a.Text, b.Text))
 	}
 	for key := range iterateFST(func() (fstIterator, error) { return s.endings.Iterator(nil, nil) }) {
+		if !s.addWork(endingNanoseconds) {
+			return nil
+		}
 		wordEnding, stemEnding, _ := strings.Cut(string(key), endingSeparator)
 		for _, pattern := range listRootPatterns(typed, []rune(wordEnding), editCount) {
 			pattern.text += stemEnding
@@ -75,6 +78,7 @@ func (s *Statistics) DeriveCorrections(word string, stemWord StemFunction, limit
 				stems = s.findStems(pattern)
 				stemsByPattern[pattern] = stems
 			}
+			s.addWork(endingNanoseconds * len(stems))
 			for _, stem := range stems {
 				root, hasEnding := strings.CutSuffix(stem.Text, stemEnding)
 				derived := Word{root + wordEnding, stem.Frequency}
@@ -114,7 +118,7 @@ func (s *Statistics) findStems(pattern stemPattern) (stems []Word) {
 		}
 		return stems
 	}
-	for stem, frequency := range iterateNearStrings(s.terms, pattern.text, pattern.editCount) {
+	for stem, frequency := range s.iterateNearStrings(s.terms, pattern.text, pattern.editCount) {
 		stems = append(stems, Word{string(stem), frequency})
 	}
 	return stems

@@ -44,7 +44,9 @@ type Statistics struct {
 	terms, words  *vellum.FST
 	// endings has the end of a word and that of its stem, each from their first difference on. It may be nil.
 	endings     *vellum.FST
-	completions completionCache
+	completions *completionCache
+	// meter is nil except in the result of WithMeter.
+	meter Meter
 	// maxSetBytes is that of BuildWithin. The statistics that are derived from these inherit it.
 	maxSetBytes int
 }
@@ -148,7 +150,9 @@ func Decode(encoding []byte) (*Statistics, error) {
 		return nil, fmt.Errorf("%w: term statistics of %d bytes do not match their digest", safefile.ErrCorrupt, len(encoding))
 	}
 	decoder := wire.NewDecoder(content)
-	statistics := &Statistics{encoding: encoding, documentCount: int(decoder.ReadUvarint()), maxSetBytes: math.MaxInt}
+	statistics := &Statistics{
+		encoding: encoding, documentCount: int(decoder.ReadUvarint()), completions: &completionCache{}, maxSetBytes: math.MaxInt,
+	}
 	termBytes, wordBytes, endingBytes := decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBytes()
 	err := decoder.Finish()
 	if err == nil {
