@@ -61,6 +61,7 @@ in three alternating runs.
 | Text | 0.68-0.81 | 0.72-0.83 |
 | Boosted vector | 1.42-1.65 | 1.37-1.58 |
 | Hybrid | 3.8-4.1 | 3.8-4.4 |
+| Text with a prefix of two letters, in another run | 1.40-1.55 | 1.28-1.47 |
 
 ## Two leads that were no bugs
 

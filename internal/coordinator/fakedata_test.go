@@ -50,8 +50,6 @@ type fakeData struct {
 
 	// searchDelay is how long a search waits for its index.
 	searchDelay time.Duration
-	// missedIDs are in the result of no approximate search.
-	missedIDs []string
 	// omitsCopies makes an approximate search take candidates at one distance for copies.
 	omitsCopies bool
 	// distanceNoise is the largest error of a graph search's distances.

@@ -90,7 +90,7 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 		}
 		compareRanks := new(searchRanking).compareRanks
 		_, response.Refusals = s.scanIndex(message.Scope, func(key record.Key, row fakeRow) {
-			if !row.base.HasEmbedding || !message.Exact && slices.Contains(s.data.missedIDs, string(row.base.ID)) {
+			if !row.base.HasEmbedding {
 				return
 			}
 			distance := computeDistance(message.Embedding, row.embedding)

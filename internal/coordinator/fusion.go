@@ -22,27 +22,21 @@ type fusion struct {
 	editedKeys map[record.Key]struct{}
 	// textScans describes the text ranking to the vector scans.
 	textScans *textScanSummary
-	// mayLackNeighbors is the last such result of collectVectorHits.
-	mayLackNeighbors bool
 	// chargedCount entries of records and editedKeys are charged to the request.
 	chargedCount int
 }
 
 // collectFusedPage ranks records by reciprocal rank.
 func (r searchRun) collectFusedPage(ctx context.Context, search *request.Search) (searchPage, error) {
-	usage, attempt := r.memory.getUsage(), *search
-	for depth := min(max(minFusionDepth, search.Cursor.GetDepth()+search.K), maxFusionDepth); ; r.memory.restoreUsage(usage) {
-		f := &fusion{fusionTable: newFusionTable(&attempt, r.text, depth), run: r, editedKeys: map[record.Key]struct{}{}}
-		switch selected, err := f.collectRecords(ctx); {
-		case err != nil:
-			return searchPage{}, err
-		case len(selected) < search.K && f.isTruncated() && depth < maxFusionDepth:
-			depth = min(depth*fusionDepthFactor, maxFusionDepth)
-		case len(selected) < search.K && f.mayLackNeighbors:
-			attempt.Exact = true
-		default:
-			return newFusedPage(search, selected), nil
+	usage := r.memory.getUsage()
+	for depth := max(minFusionDepth, search.Cursor.GetDepth()+search.K); ; depth *= fusionDepthFactor {
+		table := newFusionTable(search, r.text, min(depth, maxFusionDepth))
+		f := &fusion{fusionTable: table, run: r, editedKeys: map[record.Key]struct{}{}}
+		selected, err := f.collectRecords(ctx)
+		if err != nil || len(selected) == search.K || !f.isTruncated() || depth >= maxFusionDepth {
+			return newFusedPage(search, selected), err
 		}
+		r.memory.restoreUsage(usage)
 	}
 }
 
@@ -133,15 +127,14 @@ func (f *fusion) collectTextHits(ctx context.Context, window *request.Search) ([
 }
 
 // collectVectorHits evaluates each record that it reads in both rankings.
-func (f *fusion) collectVectorHits(ctx context.Context, window *request.Search) (hits []hit, err error) {
+func (f *fusion) collectVectorHits(ctx context.Context, window *request.Search) ([]hit, error) {
 	run := f.run
 	run.holdsOnlyRanks, run.textScans = true, f.textScans
 	run.observeRecord = func(candidate, _ rank, base record.Record, stored *peerpb.StoredRecord) {
 		f.observeRecord(candidate.Key, &base, stored)
 	}
 	run.observeEditedKey = func(key record.Key) { f.editedKeys[key] = struct{}{} }
-	hits, f.mayLackNeighbors, err = run.collectVectorHits(ctx, window)
-	return hits, err
+	return run.collectVectorHits(ctx, window)
 }
 
 // readEditedRecords evaluates the records of editedKeys in both rankings, unless that was done.

@@ -11,6 +11,13 @@
 A beam that ends within it hands over to the cells, and the cells always propose every row within it. So the cost follows the size of the group, and `MayHideNeighbors` is gone.
 Dropping only its condition on the share was rejected: three near-duplicates in a beam would then have caused a scan of the whole node.
 
+With a large common offset, that radius holds the whole index. Among 300,000 such rows, a first version measured 29,000 codes in 9 to 12 ms. So if a sample shows that the radius holds
+over 8,192 rows, their extent takes the place of the query's length, and no search measures more than 8,192 rows for it. Among 100,000 rows, a search now takes 1.4 to 1.6 ms at a recall of 0.993.
+It took 63 to 67 ms before this fix, because it measured every match.
+
+The few coarse rows of such a large group can still be missed. Their lower bounds precede all other rows, so an audit, which compares by the codes, may report a low recall:
+0.02 in `TestShortCodesWithACommonOffsetNeedNoScan`, whose true recall is 1.000.
+
 **Test.** `TestShortCodesAmongNearDuplicates` compares seven mixed sets with the true neighbors. Its lowest recall was 0.867 before, and is 1.000. The sets are also in the matrix.
 `TestShortCodesAfterDrift` has a lowest recall of 0.987, as it had with the scans.
 

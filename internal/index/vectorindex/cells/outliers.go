@@ -10,6 +10,7 @@ const outlierDeviations, minOutlierCosine = 5, 0.5
 // RestrictToOutliers replaces the unvisited cells by those that may have an outlier within maxDistance. The scale of
 // an outlier exceeds the geometric mean of its cell by outlierRatio. The query may also point at any row of a wide
 // cell, whose mean exceeds that of the scanned rows by wideRatio. Only the triangle inequality excludes such a cell.
+// With an outlierRatio of 0, every row counts as an outlier.
 func (c *Cursor) RestrictToOutliers(maxDistance, outlierRatio, wideRatio float32) {
 	maxScale := float32(math.Inf(1))
 	if c.scaledRowCount > 0 {
@@ -18,7 +19,7 @@ func (c *Cursor) RestrictToOutliers(maxDistance, outlierRatio, wideRatio float32
 	p, r := c.partition, &c.ranking
 	r.measuring = r.measuring[:0]
 	for _, id := range r.ids {
-		if p.scaleRatios[id] > outlierRatio || p.meanScales[id] > maxScale {
+		if outlierRatio == 0 || p.scaleRatios[id] > outlierRatio || p.meanScales[id] > maxScale {
 			r.measuring = append(r.measuring, id)
 		}
 	}

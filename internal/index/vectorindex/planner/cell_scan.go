@@ -43,7 +43,12 @@ func (s *Search) ComputeMissFactor() float64 {
 
 // ComputeBoundMissFactor is ComputeMissFactor for the rows that their 1-bit bounds exclude. A longer scan does not find
 // those, so a higher effort also widens the bounds.
-func (s *Search) ComputeBoundMissFactor() float64 {
+// A scan of a range must miss next to none.
+func (s *Search) ComputeBoundMissFactor(isRange bool) float64 {
+	const rangeMissFactor = 1e-4
+	if isRange {
+		return rangeMissFactor
+	}
 	effort := max(1, s.getCellEffort())
 	return s.ComputeMissFactor() / (effort * effort)
 }
@@ -63,4 +68,10 @@ func (s *Search) IsCellWorkSufficient(work float64, findings []Finding) bool {
 	}
 	// The results are a small sample. The larger one lacks late rows, which were measured only if they might be results.
 	return deadline > 0 && areFewLate(findings[:min(len(findings), s.Limit)]) && areFewLate(findings)
+}
+
+// ExceedsCollection reports whether a scan of cells that has done work, and measured codeCount codes, has cost more than
+// measuring every match would.
+func (s *Search) ExceedsCollection(work float64, codeCount int) bool {
+	return work+float64(codeCount)*s.estimateVisit() > s.estimateCollection()
 }

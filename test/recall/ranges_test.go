@@ -1,0 +1,77 @@
+package recall_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/cli/workload"
+	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/test/testtier"
+)
+
+// A page that max_distance shortens passes for all matches, so its search must miss far fewer than any other.
+func TestSearchesMissNoRowWithinMaxDistance(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	const dimensions, rowCount, queryCount, nearCount = 64, 50_000, 600, 7
+	source, err := workload.NewSyntheticDataset("hard", 1, dimensions)
+	require.NoError(t, err)
+	rows, _ := generateListings(source, rand.New(rand.NewPCG(1, 2)), rowCount+queryCount)
+	x := newIndex(t, memory.NewBudget("index", 1<<30), vector.Cosine, dimensions)
+	insertRows(t, x, rows[:rowCount])
+	var plainCount, rangeCount int
+	var duplicateWork vectorindex.Work
+	for _, query := range rows[rowCount:] {
+		request := index.SearchRequest{
+			Scope: convertFilter(workload.Filter{}), Embedding: query.embedding, Limit: nearCount, IsExhaustive: true,
+		}
+		expected, err := x.Search(t.Context(), request)
+		require.NoError(t, err)
+		// The lowest ef makes the graph miss enough rows.
+		request.Limit, request.IsExhaustive, request.Ef = candidateCount, false, candidateCount
+		plainCount += countFound(t, x, request, expected)
+		request.MaxDistance = &expected[nearCount-1].Distance
+		rangeCount += countFound(t, x, request, expected)
+
+		request.MaxDistance, request.Work = new(float32(0.01)), &duplicateWork
+		_, err = x.Search(t.Context(), request)
+		require.NoError(t, err)
+	}
+	assert.Less(t, plainCount, nearCount*queryCount)
+	assert.Equal(t, nearCount*queryCount, rangeCount)
+	assert.Less(t, duplicateWork.CodeCount/queryCount, rowCount/10, "a check for duplicates must not measure every row")
+}
+
+// All rows are then within the radius that a coarse code relative to the origin would have.
+func TestShortCodesWithACommonOffsetNeedNoScan(t *testing.T) {
+	testtier.RequireIntegration(t)
+	t.Parallel()
+	const dimensions, rowCount, queryCount = 256, 30_000, 50
+	source, err := workload.NewSyntheticDataset("clustered", 1, dimensions)
+	require.NoError(t, err)
+	rows, _ := generateListings(source, rand.New(rand.NewPCG(1, 2)), rowCount+queryCount)
+	x := newIndex(t, newHalfFullBudget(t), vector.L2, dimensions)
+	insertRows(t, x, rows[:vectorindex.MinShortEmbeddings*5/4])
+	require.True(t, hasShortCodes(t, x))
+	var class searchClass
+	for i, shifted := range rows {
+		for j := range shifted.embedding {
+			shifted.embedding[j] += 2
+		}
+		if i >= rowCount {
+			class.searches = append(class.searches, workload.Search{Embedding: shifted.embedding})
+		}
+	}
+	insertRows(t, x, rows[:rowCount])
+	for !x.Reclaim(1 << 40) {
+		continue
+	}
+	checkShortCodes(t, x, vector.L2, rows[:rowCount], []searchClass{class})
+	assert.Less(t, measureClass(t, x, class).codeCount, rowCount/3)
+}
