@@ -103,6 +103,7 @@ func Open(config Config) (*Set, error) {
 	s.isOpen.Store(true)
 	s.tasks.Go(s.completeDigests)
 	s.tasks.Go(s.runComparisons)
+	s.tasks.Go(s.runClockEntries)
 	return s, nil
 }
 

@@ -282,3 +282,30 @@ func TestFieldCalledSourceVersionKeepsItsColumn(t *testing.T) {
 		target.Kill()
 	}
 }
+
+// R383
+func TestDeleteMarkersOfAnIdleShardFreeTheirSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Arguments: []string{"--source-version-retention", "10s"}}, 1)
+	for batch := range 40 {
+		operations := make([]*lagboundv1.Operation, 1000)
+		for i := range operations {
+			operations[i] = &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprintf("%0200d", batch*1000+i), SourceVersion: new(uint64(1)),
+			}
+		}
+		c.write(operations)
+	}
+	c.waitUntil("the tables of the markers are deleted", func() bool {
+		paths, err := filepath.Glob(filepath.Join(c.GetNodes()[0].DataDirectory, "current/store/results/*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		var byteCount int64
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				byteCount += info.Size()
+			}
+		}
+		return byteCount < 1<<20
+	})
+}

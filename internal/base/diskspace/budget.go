@@ -38,7 +38,7 @@ const (
 	ClientWrites Class = 100
 	// Snapshots covers the incoming snapshots of catch-up and repair.
 	Snapshots Class = 50
-	// Maintenance covers checkpoints and the cleaner.
+	// Maintenance covers checkpoints, compactions and the cleaner.
 	Maintenance Class = 0
 )
 
@@ -75,8 +75,8 @@ type Budget struct {
 	// usedBytes is the last argument of adjustReserve.
 	usedBytes    atomic.Int64
 	writtenBytes atomic.Int64
-	// checkpointBytes is the last argument of SetCheckpointBytes.
-	checkpointBytes atomic.Int64
+	// These are the last arguments of their setters.
+	checkpointBytes, compactionBytes atomic.Int64
 	// waiterCount is the number of file operations that wait for space.
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
@@ -98,12 +98,15 @@ func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 // the store's next checkpoint has yet to write. Without that checkpoint, deletes free no space.
 func (b *Budget) SetCheckpointBytes(byteCount int64) { b.checkpointBytes.Store(byteCount) }
 
-// usage counts the reserve files as available, and checkpointBytes as used.
-type usage struct{ totalBytes, availableBytes, checkpointBytes int64 }
+// SetCompactionBytes is SetCheckpointBytes for the output of the next compaction of saved results and delete markers.
+func (b *Budget) SetCompactionBytes(byteCount int64) { b.compactionBytes.Store(byteCount) }
+
+// usage counts the reserve files as available, and maintenanceBytes, which the setters keep, as used.
+type usage struct{ totalBytes, availableBytes, maintenanceBytes int64 }
 
 func (u usage) getMinimumBytes(class Class) int64 {
 	if class == Maintenance {
-		return -u.checkpointBytes
+		return -u.maintenanceBytes
 	}
 	return min(maxHeadroomBytes, u.totalBytes/headroomDivisor) * int64(class) / 100
 }
@@ -115,15 +118,15 @@ func (b *Budget) getReserveTarget(current usage) int64 {
 // getHeldTarget returns the expected size of all reserve files.
 func (b *Budget) getHeldTarget(current usage) int64 {
 	withDeletes := b.getReserveTarget(current) + min(b.usedBytes.Load(), maxDeleteBytes)
-	return min(withDeletes, current.getMinimumBytes(Snapshots)) + current.checkpointBytes
+	return min(withDeletes, current.getMinimumBytes(Snapshots)) + current.maintenanceBytes
 }
 
 // measureUsage also updates the results of the methods that make no system call.
 func (b *Budget) measureUsage() usage {
-	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load()}
+	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load() + b.compactionBytes.Load()}
 	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
 		current.totalBytes = int64(reported.TotalBytes)
-		current.availableBytes = int64(reported.AvailBytes) + b.reserve.heldBytes.Load() - current.checkpointBytes
+		current.availableBytes = int64(reported.AvailBytes) + b.reserve.heldBytes.Load() - current.maintenanceBytes
 	}
 	b.isLow.Store(current.availableBytes <= current.getMinimumBytes(Snapshots))
 	target := b.getReserveTarget(current)
@@ -247,7 +250,7 @@ func (b *Budget) fillReserve() error {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
 		target := b.getHeldTarget(current)
 		fileBytes := chooseFileBytes(target)
-		byteCount := min(fileBytes, current.availableBytes+current.checkpointBytes-heldBytes) &^ (blockBytes - 1)
+		byteCount := min(fileBytes, current.availableBytes+current.maintenanceBytes-heldBytes) &^ (blockBytes - 1)
 		if heldBytes+fileBytes > target || byteCount <= 0 {
 			return nil
 		}

@@ -26,4 +26,7 @@ var (
 
 	// AddCounts tells a node that an index was dropped and added again.
 	AddCounts = Feature{"counts of repeated indexes", Current}
+
+	// ResultTables stages a snapshot's saved results and delete markers as tables, which its install does not copy.
+	ResultTables = Feature{"staged tables of saved results", Current}
 )

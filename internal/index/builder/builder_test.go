@@ -184,8 +184,9 @@ func TestRetentionEndsBySizeOrLowDiskAfterARestart(t *testing.T) {
 	testtier.RequireIntegration(t)
 	ample := builder.Retention{Duration: time.Hour, MaxBytes: 1 << 30}
 	for name, retention := range map[string]builder.Retention{
-		"size":     {Duration: time.Hour, MaxBytes: 1000},
-		"low disk": {Duration: time.Hour, MaxBytes: ample.MaxBytes, IsDiskLow: func() bool { return true }},
+		"size":      {Duration: time.Hour, MaxBytes: 1000},
+		"disk size": {Duration: time.Hour, MaxBytes: ample.MaxBytes, GetDiskLimit: func() int64 { return 1000 }},
+		"low disk":  {Duration: time.Hour, MaxBytes: ample.MaxBytes, IsDiskLow: func() bool { return true }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()

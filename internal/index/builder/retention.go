@@ -24,6 +24,8 @@ type Retention struct {
 	Duration time.Duration
 	// MaxBytes bounds the total size of the store's segments that hold changes.
 	MaxBytes int64
+	// GetDiskLimit, if set, lowers MaxBytes to what suits the disk's present size.
+	GetDiskLimit func() int64
 	// IsDiskLow, if set, suspends retention while it returns true.
 	IsDiskLow func() bool
 	// IsUsingReserve, if set, makes checkpoints frequent while it returns true, because deletes free no space before one.
@@ -179,6 +181,8 @@ func (b *Builder) listExcessChanges() (map[uint64]uint64, error) {
 	retention := b.config.Retention
 	if retention.IsDiskLow != nil && retention.IsDiskLow() {
 		retention.MaxBytes = 0
+	} else if retention.GetDiskLimit != nil {
+		retention.MaxBytes = min(retention.MaxBytes, retention.GetDiskLimit())
 	}
 	return b.config.Store.ListExcessChanges(uint64(retention.MaxBytes))
 }

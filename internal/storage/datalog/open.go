@@ -35,6 +35,7 @@ func Create(config Config) error {
 // RemoveUnlisted before it appends.
 func Open(config Config) (*Log, error) {
 	l := &Log{config: config}
+	l.SetSegmentBytes(config.SegmentBytes)
 	if err := l.openSegments(); err != nil {
 		return nil, errors.Join(classifyError(err), l.Close())
 	}

@@ -1,6 +1,7 @@
 package resultstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,10 @@ import (
 )
 
 const (
-	tableSuffix      = ".sst"
-	blobSuffix       = ".blob"
-	markerNamePrefix = "marker."
+	tableSuffix        = ".sst"
+	blobSuffix         = ".blob"
+	markerNamePrefix   = "marker."
+	compactionCategory = "pebble-compaction"
 	// retryDelay follows a failed flush or compaction, which Pebble repeats at once.
 	retryDelay = 500 * time.Millisecond
 )
@@ -43,7 +45,7 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if strings.HasSuffix(path, tableSuffix) && p.hasBackgroundError.Swap(false) {
 		time.Sleep(retryDelay)
 	}
-	if err := p.syncBeforeMarkerChange(path); err != nil {
+	if err := cmp.Or(p.checkCompactionSpace(path, category), p.syncBeforeMarkerChange(path)); err != nil {
 		return nil, err
 	}
 	file, err := p.FS.Create(path, category)
@@ -51,6 +53,20 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		file = blobFile{file, pebbleLogger{p.config}}
 	}
 	return file, err
+}
+
+// checkCompactionSpace fails a compaction between two tables, so that Pebble deletes the earlier ones.
+// A compaction that waited for space would keep them.
+func (p *pebbleFS) checkCompactionSpace(path string, category vfs.DiskWriteCategory) error {
+	if category != compactionCategory || !strings.HasSuffix(path, tableSuffix) || p.config.GetAvailableBytes == nil {
+		return nil
+	}
+	// Pebble ends a table at up to twice its target size.
+	if availableBytes := p.config.GetAvailableBytes(); availableBytes < 2*p.config.MaxTableBytes {
+		return fmt.Errorf("the disk has %d bytes for a table of up to %d: %w",
+			availableBytes, 2*p.config.MaxTableBytes, syscall.ENOSPC)
+	}
+	return nil
 }
 
 func (p *pebbleFS) Remove(path string) error {
@@ -130,7 +146,7 @@ type blobFile struct {
 func (f blobFile) Write(data []byte) (int, error) {
 	for remaining := data; ; time.Sleep(retryDelay) {
 		count, err := f.File.Write(remaining)
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !safefile.IsOutOfSpace(err) {
 			return len(data), f.stopOnError(err)
 		}
 		f.logger.Errorf("a write of saved results failed, and will be retried: %v", err)

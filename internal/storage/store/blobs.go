@@ -212,7 +212,7 @@ func (s *Store) appendBlobFrameLocked(b *Batch, stream datalog.Stream) error {
 		}
 		metadata.blobHashes = append(metadata.blobHashes, blob.hash)
 		b.blobFramingBytes -= int64(blob.pointer.Size)
-		if uint64(blob.pointer.Offset+blob.pointer.Size)%(s.config.SegmentBytes/samplesPerSegment) < uint64(blob.pointer.Size) {
+		if uint64(blob.pointer.Offset+blob.pointer.Size)%(s.log.GetSegmentBytes()/samplesPerSegment) < uint64(blob.pointer.Size) {
 			b.edit.blobSamples = append(b.edit.blobSamples, blobSample{slot, blob.hash})
 		}
 	}

@@ -45,7 +45,7 @@ func (s *Store) isCheckpointDue() bool {
 		switch {
 		case segment.Stream == datalog.MainStream && segment.Number >= start.Segment:
 			replayBytes += segment.Size
-			if segment.IsSmall(s.config.SegmentBytes) {
+			if segment.IsSmall(s.log.GetSegmentBytes()) {
 				smallCount++
 			}
 		case !segment.CreatedAt.IsBefore(start):
@@ -62,7 +62,7 @@ func (s *Store) isCheckpointDue() bool {
 	}
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
-	isLarge := replayBytes+blobBytes >= minReplaySegmentCount*s.config.SegmentBytes
+	isLarge := replayBytes+blobBytes >= minReplaySegmentCount*s.log.GetSegmentBytes()
 	return isLarge && replayBytes >= uint64(factor*keydir.EntryBytes*s.directory.GetCount()) || len(s.writer.installedTables) > 0
 }
 

@@ -39,3 +39,24 @@ func TestChecksumCoversTheContentAtBeginSnapshotInAnyWriteOrder(t *testing.T) {
 	require.Equal(t, expected, computeChecksum("c", "a", "b"))
 	require.NotEqual(t, expected, computeChecksum("a", "b", "d"))
 }
+
+func TestChecksumComparesDeleteMarkers(t *testing.T) {
+	computeChecksum := func(storedVersion uint64) []byte {
+		opened, state := openTestStore(t, vfs.NewMem()), NewShardState(1, record.FullRange)
+		defer opened.Close()
+		state.Markers.HasSourceVersions = true
+		generation, _ := state.RecordMarker([]byte("id"), 1)
+		batch := opened.NewBatch()
+		batch.SetResults(generation, record.NewKey("id"), DeleteMarker{ID: []byte("id"), SourceVersion: storedVersion}.encode())
+		batch.SetState(state)
+		require.NoError(t, batch.Commit())
+		snapshot, err := opened.OpenSnapshot(1)
+		require.NoError(t, err)
+		defer snapshot.Close()
+		checksum, err := snapshot.ComputeChecksum(nil)
+		require.NoError(t, err)
+		return checksum
+	}
+	require.Equal(t, computeChecksum(1), computeChecksum(1))
+	require.NotEqual(t, computeChecksum(1), computeChecksum(2))
+}

@@ -165,7 +165,7 @@ func (r *relocation) checkSpace() error {
 		measured.itemRatio = float64(total.itemBytes) / float64(total.blobBytes)
 		measured.blobBytes = max(measured.blobBytes, r.pending.blobBytes) // It is an estimate.
 	}
-	if r.committed.itemBytes < int64(s.config.SegmentBytes) && space.allowsCopy(r.segment, measured.estimateCopyBytes()) {
+	if r.committed.itemBytes < int64(s.log.GetSegmentBytes()) && space.allowsCopy(r.segment, measured.estimateCopyBytes()) {
 		return nil
 	}
 	measured.cleanedOffset = r.batchOffset

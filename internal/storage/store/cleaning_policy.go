@@ -104,7 +104,7 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 			continue
 		}
 		hasSpace := space.allowsCopy(segment, usage.estimateCopyBytes())
-		if pool.addCleanable(segment, usage, hasSpace); hasSpace && segment.IsSmall(s.config.SegmentBytes) {
+		if pool.addCleanable(segment, usage, hasSpace); hasSpace && segment.IsSmall(s.log.GetSegmentBytes()) {
 			pool.smallSegments = append(pool.smallSegments, segment)
 		}
 	}
@@ -121,7 +121,7 @@ func computeBlobGarbageRatio(bytesPerRecord float64) float64 {
 // selectSegment returns the next segment to clean, and whether the reason is a shortage of disk space.
 func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bool) {
 	main, blobs := s.measurePools()
-	if main.isBehind(s.config.SegmentBytes) || blobs.isBehind(s.config.SegmentBytes) {
+	if main.isBehind(s.log.GetSegmentBytes()) || blobs.isBehind(s.log.GetSegmentBytes()) {
 		s.maintenance.behindSince.CompareAndSwap(nil, new(time.Now()))
 	} else {
 		s.maintenance.behindSince.Store(nil)

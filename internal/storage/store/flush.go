@@ -98,7 +98,7 @@ func (s *Store) countAppended(size int) {
 	if total/writebackBytes != previous/writebackBytes {
 		concurrent.Signal(s.flusher.wakeups)
 	}
-	if segmentBytes := int64(s.config.SegmentBytes); total/segmentBytes != previous/segmentBytes {
+	if segmentBytes := int64(s.log.GetSegmentBytes()); total/segmentBytes != previous/segmentBytes {
 		concurrent.Signal(s.maintenance.wakeups)
 	}
 }
@@ -113,6 +113,7 @@ func (s *Store) runFlusher() {
 		err := s.checkError(s.log.StartWriteback())
 		if s.flusher.isRequested.Swap(false) || s.exceedsUnflushed(1) {
 			err = s.Flush()
+			s.reserveCompactionSpace()
 		}
 		if err != nil && s.getFailure() == nil {
 			s.config.Logger.Warn("could not flush the store, and will retry", "error", err)

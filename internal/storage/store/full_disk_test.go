@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	release "github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -29,13 +33,17 @@ type smallDisk struct {
 	memory      *vfs.MemFS
 	mutex       sync.Mutex
 	lowestBytes int64
-	// keptBytes is the last argument of Config.SetCheckpointBytes.
-	keptBytes atomic.Int64
+	// These are the last arguments of their setters in Config.
+	checkpointBytes, compactionBytes atomic.Int64
+	// isLinked is set once the staged tables of results have hard links, and so take no space of their own.
+	isLinked atomic.Bool
 }
 
 func (d *smallDisk) measureTree(name string) (byteCount int64) {
 	info, err := d.memory.Stat(name)
 	if err != nil {
+		return 0
+	} else if d.isLinked.Load() && strings.Count(path.Base(name), ".") > 1 && strings.Contains(name, resultsSuffix) {
 		return 0
 	} else if !info.IsDir() {
 		return info.Size()
@@ -56,7 +64,7 @@ func (d *smallDisk) measureFreeBytes() int64 {
 }
 
 func (d *smallDisk) measureSpareBytes() int64 {
-	return d.measureFreeBytes() - d.keptBytes.Load() - smallHeadroomBytes
+	return d.measureFreeBytes() - d.checkpointBytes.Load() - d.compactionBytes.Load() - smallHeadroomBytes
 }
 
 func newSmallDisk(t *testing.T) (*smallDisk, Config) {
@@ -65,9 +73,13 @@ func newSmallDisk(t *testing.T) (*smallDisk, Config) {
 		if operation.Kind == errorfs.OpRemove || operation.Kind == errorfs.OpFileSyncData {
 			d.measureFreeBytes()
 		}
+		if operation.Kind == errorfs.OpLink {
+			d.isLinked.Store(true)
+		}
 		return nil
 	})))
-	config.SegmentBytes, config.SetCheckpointBytes = smallHeadroomBytes/16, d.keptBytes.Store
+	config.SegmentBytes = smallHeadroomBytes / 16
+	config.SetCheckpointBytes, config.SetCompactionBytes = d.checkpointBytes.Store, d.compactionBytes.Store
 	config.GetAvailableBytes, config.GetSpareBytes = d.measureFreeBytes, d.measureSpareBytes
 	config.GetSurplusBytes = func() int64 { return d.measureSpareBytes() + smallHeadroomBytes - smallReserveBytes*3/4 }
 	config.IsDiskFull = func() bool { return d.measureSpareBytes() <= 0 }
@@ -145,4 +157,145 @@ func TestMaintenanceLeavesTheReserveForEveryKindOfRecord(t *testing.T) {
 			})
 		}
 	}
+}
+
+// commitMarkers adds 200 delete markers with random keys to state.
+func commitMarkers(t *testing.T, opened *Store, state *ShardState, random *rand.Rand) {
+	state.Markers.HasSourceVersions, state.Markers.RetentionMillis = true, 1000
+	batch := opened.NewBatch()
+	for range 200 {
+		generation, encoded := state.RecordMarker(make([]byte, 100+random.IntN(200)), 1)
+		batch.SetResults(generation, newKeyWithHash(random.Uint64()), encoded)
+	}
+	batch.SetState(state)
+	require.NoError(t, batch.Commit())
+	synctest.Wait()
+}
+
+// H385 and R383
+func TestMarkersLeaveTheReserveAndFreeTheirSpaceWithoutAChangedRecord(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for seed := range uint64(2) {
+		synctest.Test(t, func(t *testing.T) {
+			random, state := rand.New(rand.NewPCG(seed, 385)), NewShardState(1, record.FullRange)
+			disk, config := newSmallDisk(t)
+			config.MemtableBytes = 4 << 20
+			opened, err := Open(config)
+			require.NoError(t, err)
+			defer opened.Close()
+			for refusalCount := 0; refusalCount < 3; {
+				if config.IsDiskFull() {
+					refusalCount++
+					time.Sleep(10 * time.Second)
+				} else {
+					commitMarkers(t, opened, state, random)
+				}
+			}
+			require.Greater(t, disk.measureTree("/store/results"), int64(smallDiskBytes/2))
+			require.Greater(t, disk.lowestBytes, int64(smallReserveBytes/2))
+
+			state.ClockMillis += state.Markers.RetentionMillis
+			state.DropExpiredMarkers()
+			batch := opened.NewBatch()
+			batch.SetState(state)
+			require.NoError(t, batch.Commit())
+			time.Sleep(time.Minute)
+			require.Less(t, disk.measureTree("/store/results"), int64(smallDiskBytes/10))
+		})
+	}
+}
+
+// H382
+func TestSnapshotOfMarkersFitsOnAnEqualDisk(t *testing.T) {
+	testtier.RequireIntegration(t)
+	synctest.Test(t, func(t *testing.T) {
+		const markerBytes = smallDiskBytes * 55 / 100
+		random, state := rand.New(rand.NewPCG(1, 382)), NewShardState(1, record.FullRange)
+		sourceDisk, config := newSmallDisk(t)
+		source, err := Open(config)
+		require.NoError(t, err)
+		defer source.Close()
+		for sourceDisk.measureTree("/store/results") < markerBytes {
+			commitMarkers(t, source, state, random)
+		}
+		encode := func(opened *Store) []byte {
+			snapshot, err := opened.OpenSnapshot(state.ID)
+			require.NoError(t, err)
+			defer snapshot.Close()
+			var stream bytes.Buffer
+			require.NoError(t, snapshot.Encode(&stream))
+			return stream.Bytes()
+		}
+		computeChecksum := func(opened *Store) []byte {
+			snapshot, err := opened.OpenSnapshot(state.ID)
+			require.NoError(t, err)
+			defer snapshot.Close()
+			checksum, err := snapshot.ComputeChecksum(nil)
+			require.NoError(t, err)
+			return checksum
+		}
+		stream, expected := encode(source), computeChecksum(source)
+		stage := func(destination *Store) *StagedSnapshot {
+			staged, err := destination.StageSnapshot(bytes.NewReader(stream), func(_ *ShardState, announcedBytes uint64) error {
+				require.InEpsilon(t, markerBytes, announcedBytes, 0.2)
+				return nil
+			})
+			require.NoError(t, err)
+			return staged
+		}
+
+		disk, config := newSmallDisk(t)
+		config.VersionGate = &release.Gate{}
+		destination, err := Open(config)
+		require.NoError(t, err)
+		staged := stage(destination)
+		require.InEpsilon(t, markerBytes, staged.GetInstallBytes(), 0.2, "before the finalization, the install copies all")
+		staged.Discard()
+
+		config.VersionGate.Raise(release.Current)
+		require.NoError(t, stage(destination).Install())
+		time.Sleep(time.Minute)
+		require.Equal(t, expected, computeChecksum(destination))
+		require.Zero(t, disk.measureTree("/store/tables"))
+		require.Greater(t, disk.lowestBytes, int64(smallHeadroomBytes))
+		require.NoError(t, destination.Close())
+
+		// Without a checkpoint, each start repeats the install.
+		config = newTestConfig(t, vfs.NewMem())
+		config.BulkFS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if strings.Contains(operation.Path, checkpointName) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		config.SegmentBytes = smallHeadroomBytes / 16
+		for start := range 3 {
+			destination, err = Open(config)
+			require.NoError(t, err)
+			if start == 0 {
+				require.NoError(t, stage(destination).Install())
+			}
+			require.Equal(t, expected, computeChecksum(destination))
+			require.NoError(t, destination.Close())
+		}
+	})
+}
+
+// R384
+func TestSegmentsGrowWithTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limit atomic.Uint64
+		limit.Store(16 << 10)
+		config := newTestConfig(t, vfs.NewMem())
+		config.SegmentBytes, config.GetSegmentLimit = 0, limit.Load
+		opened, err := Open(config)
+		require.NoError(t, err)
+		defer opened.Close()
+		limit.Store(1 << 20)
+		time.Sleep(time.Minute)
+		for hash := range uint64(1000) {
+			commitRecord(t, opened, hash, make([]byte, 200))
+		}
+		require.Len(t, opened.log.ListSegments(), 1)
+	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -63,6 +64,38 @@ func deleteUnownedRecords(view *View, batch *Batch, states []*ShardState) error 
 	return nil
 }
 
+// droppedResultsInterval is the least time between two checks of deleteDroppedResults.
+const droppedResultsInterval = 5 * time.Second
+
+// deleteDroppedResults frees the generations that the states have dropped since its last check. DeleteGarbage
+// does so too, but follows only changes of records.
+func (s *Store) deleteDroppedResults() error {
+	m := &s.maintenance
+	// An install holds the mutex for long, and needs checkpoints and the cleaner meanwhile.
+	if time.Since(m.groupsCheckedAt) < droppedResultsInterval || !s.ownershipMutex.TryLock() {
+		return nil
+	}
+	defer s.ownershipMutex.Unlock()
+	m.groupsCheckedAt = time.Now()
+	pinned := s.pinCurrent()
+	number := pinned.number
+	if number == m.groupsVersionNumber && m.referencedGroups != nil {
+		s.pins.remove(pinned)
+		return nil
+	}
+	states, err := s.listStatesAndUnpin(pinned)
+	if err != nil {
+		return err
+	}
+	if len(removeReferencedGroups(slices.Clone(m.referencedGroups), states)) > 0 {
+		if err := s.deleteExpiredResults(); err != nil {
+			return err
+		}
+	}
+	m.referencedGroups, m.groupsVersionNumber = listResultGroups(states...), number
+	return nil
+}
+
 // deleteExpiredResults lists the groups before the states. A listed group comes
 // from a durable commit, so a later durable version that omits it has expired it.
 func (s *Store) deleteExpiredResults() error {
@@ -89,8 +122,11 @@ func (s *Store) deleteExpiredResults() error {
 }
 
 func removeReferencedGroups(groups []resultstore.Group, states []*ShardState) []resultstore.Group {
-	referenced := listResultGroups(states...)
-	return slices.DeleteFunc(groups, func(group resultstore.Group) bool { return slices.Contains(referenced, group) })
+	isReferenced := map[resultstore.Group]bool{}
+	for _, group := range listResultGroups(states...) {
+		isReferenced[group] = true
+	}
+	return slices.DeleteFunc(groups, func(group resultstore.Group) bool { return isReferenced[group] })
 }
 
 func listTruncations(

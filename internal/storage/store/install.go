@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -15,13 +14,9 @@ import (
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
-	"github.com/lagbound/lagbound/internal/storage/resultstore"
 )
 
 const stagedBatchBytes = 256 << 10
-
-// A staged snapshot's results file is a sequence of result messages.
-var resultsFormat = safefile.Format{Name: "staged-results", Version: 1}
 
 // StagedSnapshot is a received snapshot. Its records and changes are in the log,
 // but only its own table and logs refer to them.
@@ -36,12 +31,14 @@ type StagedSnapshot struct {
 	logs        map[uint64]changeLog
 	// digestSum is Digest.Sum of the records received.
 	digestSum uint64
+	// copiedResultBytes is the size of the results that Install writes again.
+	copiedResultBytes int64
 	// committed holds the entries of the last batch of records.
 	committed []keydir.Entry
 }
 
 // StageSnapshot reads a stream written by Snapshot.Encode. Before it stores anything,
-// it calls accept with the shard's state and the estimated bytes of its records.
+// it calls accept with the shard's state and the estimated bytes of its records and results.
 // The caller must install or discard the result.
 func (s *Store) StageSnapshot(source io.Reader, accept func(*ShardState, uint64) error) (*StagedSnapshot, error) {
 	staged := &StagedSnapshot{store: s, tableID: s.tableCount.Add(1), blobBytes: map[datalog.Slot]int64{}}
@@ -211,41 +208,6 @@ func (s *StagedSnapshot) addEdit(e *edit) {
 	}
 }
 
-// stageResults first makes the name of the table durable.
-func (s *StagedSnapshot) stageResults(stream *messageReader) error {
-	if err := safefile.SyncDirectory(s.store.config.FS, s.store.getPath(tablesName)); err != nil {
-		return err
-	}
-	groups := listResultGroups(s.State)
-	return safefile.Write(s.store.config.FS, s.store.getTablePath(s.tableID, resultsSuffix), resultsFormat,
-		func(writer io.Writer) error {
-			file := &messageWriter{writer: writer}
-			return stream.visitResults(func(key resultstore.Key, value []byte) error {
-				if !slices.Contains(groups, key.GetGroup()) {
-					return fmt.Errorf("snapshot result %x is outside shard %d", key, s.State.ID)
-				}
-				return file.write(resultMessage, key[:], value)
-			})
-		})
-}
-
-// visitResults visits the current and all later messages, which must be results.
-func (r *messageReader) visitResults(visit func(resultstore.Key, []byte) error) error {
-	for r.kind != endOfStream {
-		if r.kind != resultMessage || len(r.fields[0]) != len(resultstore.Key{}) {
-			return fmt.Errorf("a snapshot has a message of kind %d with a key of %d bytes, expected a result",
-				r.kind, len(r.fields[0]))
-		}
-		if err := visit(resultstore.Key(r.fields[0]), r.fields[1]); err != nil {
-			return err
-		}
-		if err := r.advance(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Install replaces the shard's state and the records in its range, and adds its
 // changes, atomically and durably. No other replica of the node may overlap that
 // range. If the range has shrunk, the records outside it are deleted.
@@ -286,37 +248,6 @@ func (s *StagedSnapshot) Install() error {
 	}
 	failpoint.Reach("snapshot/after-ingest")
 	return store.deleteGarbageLocked(KeepAllChanges)
-}
-
-// loadInstalledResults replaces the saved results of a shard whose install is
-// durable. Generations that it shares with another replica are closed, so they
-// are already equal, and must stay readable. That replica reads no marker in this shard's range.
-func (s *Store) loadInstalledResults(installed install) error {
-	states, err := s.listStatesAndUnpin(s.pinCurrent())
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(states, func(state *ShardState) bool { return state.ID == installed.shardID })
-	if index < 0 {
-		return fmt.Errorf("the installed shard %d has no state", installed.shardID)
-	}
-	groups := listResultGroups(states[index])
-	for _, generation := range states[index].Markers.Generations {
-		if err := s.results.DeleteSpan(generation.getSpan(states[index].Range)); err != nil {
-			return err
-		}
-	}
-	if err := s.results.DeleteGroups(removeReferencedGroups(groups, slices.Delete(states, index, index+1))); err != nil {
-		return err
-	}
-	return safefile.Read(s.config.FS, s.getTablePath(installed.tableID, resultsSuffix), resultsFormat,
-		func(reader io.Reader) error {
-			stream := &messageReader{reader: reader}
-			if err := stream.advance(); err != nil {
-				return err
-			}
-			return stream.visitResults(s.results.Restore)
-		})
 }
 
 // releaseSegments lets the cleaner take the segments that hold staged records.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
+	"github.com/lagbound/lagbound/internal/storage/resultstore"
 )
 
 const maintenanceInterval = time.Second
@@ -18,6 +19,10 @@ type maintenance struct {
 	// replayStart is the position of the checkpoint on disk.
 	replayStart     datalog.Position
 	checkpointBytes atomic.Uint64
+	// referencedGroups are those of the version with groupsVersionNumber. See deleteDroppedResults.
+	referencedGroups    []resultstore.Group
+	groupsVersionNumber uint64
+	groupsCheckedAt     time.Time
 	// recordBytes is the mean live size of a record, as of the last step.
 	recordBytes atomic.Uint64
 	behindSince atomic.Pointer[time.Time]
@@ -57,9 +62,11 @@ func (s *Store) runMaintenance() {
 
 // runMaintenanceStep cleans even if the checkpoint fails, to free a full disk.
 func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
+	s.log.SetSegmentBytes(s.chooseSegmentBytes())
 	if s.isCheckpointDue() {
 		err = s.saveCheckpoint()
 	}
+	err = errors.Join(err, s.deleteDroppedResults())
 	s.reserveCheckpointSpace(0)
 	var cleanError error
 	segment, hasCleaned, isShortage := s.selectSegment()
@@ -73,10 +80,18 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 }
 
 // runRemoval frees retired segments while runMaintenance is blocked by a write that waits for their space.
+// It also keeps the reservation for compactions current.
 func (s *Store) runRemoval() {
 	for concurrent.WaitForTick(s.ctx, maintenanceInterval) {
+		s.reserveCompactionSpace()
 		if err := s.log.RemoveRetired(s.isSegmentPinned); err != nil {
 			s.config.Logger.Warn("could not remove a retired segment", "error", err)
 		}
+	}
+}
+
+func (s *Store) reserveCompactionSpace() {
+	if s.config.SetCompactionBytes != nil {
+		s.config.SetCompactionBytes(s.results.EstimateCompactionBytes())
 	}
 }

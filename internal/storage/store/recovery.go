@@ -15,6 +15,12 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
 )
 
+// On a small disk, the tables and memtables of saved results shrink with the segments, and so do their compactions.
+const (
+	tablesPerSegment = 4
+	minMemtableBytes = 1 << 20
+)
+
 func (s *Store) recoverState() error {
 	if err := s.openFiles(); err != nil {
 		return err
@@ -90,14 +96,17 @@ func (s *Store) openFiles() error {
 	if err := safefile.CreateDirectory(config.FS, s.getPath(tablesName)); err != nil {
 		return err
 	}
+	segmentBytes := s.chooseSegmentBytes()
 	s.results, err = resultstore.Open(resultstore.Config{
-		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew, MemtableBytes: config.MemtableBytes,
-		CacheBytes: config.CacheBytes, Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
+		MaxTableBytes: int64(segmentBytes / tablesPerSegment), GetAvailableBytes: config.GetAvailableBytes,
+		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew,
+		MemtableBytes: min(config.MemtableBytes, max(2*int64(segmentBytes), minMemtableBytes)),
+		CacheBytes:    config.CacheBytes, Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
 	})
 	if err != nil {
 		return err
 	}
-	logConfig := datalog.Config{FS: config.FS, Directory: s.getPath("log"), SegmentBytes: config.SegmentBytes}
+	logConfig := datalog.Config{FS: config.FS, Directory: s.getPath("log"), SegmentBytes: segmentBytes}
 	if isNew {
 		if err := datalog.Create(logConfig); err != nil {
 			return err

@@ -129,6 +129,12 @@ func (s *Snapshot) Encode(destination io.Writer) error {
 			return err
 		}
 		size := s.store.EstimateLiveBytes(s.State.RecordCount)
+		for _, span := range s.State.listResultSpans() {
+			spanBytes, err := s.store.results.EstimateSpanBytes(span)
+			if size += spanBytes; err != nil {
+				return err
+			}
+		}
 		if err := stream.write(sizeMessage, binary.AppendUvarint(nil, size)); err != nil {
 			return err
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/safefile"
+	release "github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
@@ -54,6 +55,10 @@ type Config struct {
 	// SegmentBytes is the size of the log's files. The default and maximum is
 	// datalog.MaxSegmentBytes.
 	SegmentBytes uint64
+	// GetSegmentLimit, which may be nil, lowers SegmentBytes to what suits the disk's present size.
+	GetSegmentLimit func() uint64
+	// VersionGate selects the formats that the store writes. Nil selects the newest.
+	VersionGate *release.Gate
 	// IsDiskFull may be nil. While it returns true, the cleaner keeps less garbage.
 	IsDiskFull func() bool
 	// GetSpareBytes, which may be nil, returns the space for client writes. The cleaner keeps the garbage below it.
@@ -63,6 +68,8 @@ type Config struct {
 	GetAvailableBytes, GetSurplusBytes func() int64
 	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
 	SetCheckpointBytes func(int64)
+	// SetCompactionBytes is the same for the next compaction of saved results and delete markers.
+	SetCompactionBytes func(int64)
 	// ListSourceFiles, which may be nil, returns the SourceLocation.FileNumber of each file that its writer still keeps.
 	ListSourceFiles func() ([]uint32, error)
 	Logger          *slog.Logger
@@ -142,6 +149,13 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
+
+func (s *Store) chooseSegmentBytes() uint64 {
+	if s.config.GetSegmentLimit == nil {
+		return s.config.SegmentBytes
+	}
+	return min(cmp.Or(s.config.GetSegmentLimit(), s.config.SegmentBytes), s.config.SegmentBytes)
+}
 
 func (s *Store) isDiskFull() bool { return s.config.IsDiskFull != nil && s.config.IsDiskFull() }
 

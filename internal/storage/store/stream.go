@@ -27,16 +27,19 @@ const (
 	resultMessage
 	// changesMessage holds a chunk of the change log, without its pointer.
 	changesMessage
-	// sizeMessage holds the estimated bytes of the records on disk, as a uvarint.
+	// sizeMessage holds the estimated bytes of the records and results on disk, as a uvarint.
 	sizeMessage
 	// recordWithPartsMessage is a recordMessage followed by the record.Parts of a record that has any.
 	recordWithPartsMessage
+	// resultTablesMessage holds a number of tables, as a uvarint. It occurs only in resultsFormat.
+	resultTablesMessage
 
 	maxMessageBytes = 16 << 20
 )
 
 var fieldCounts = map[uint8]int{
 	stateMessage: 1, recordMessage: 4, resultMessage: 2, changesMessage: 1, sizeMessage: 1, recordWithPartsMessage: 5,
+	resultTablesMessage: 1,
 }
 
 type messageWriter struct {

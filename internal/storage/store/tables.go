@@ -3,8 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
@@ -26,12 +27,24 @@ func (s *Store) newSorter() *keydir.Sorter {
 	return keydir.NewSorter(s.config.BulkFS, s.getTablePath(s.tableCount.Add(1), runsSuffix))
 }
 
+func (s *Store) getResultTablePath(id, index uint64) string {
+	return s.getTablePath(id, fmt.Sprint(".", index, resultsSuffix))
+}
+
 func (s *Store) removeTableFiles(id uint64) {
-	for _, suffix := range []string{entriesSuffix, resultsSuffix} {
-		if err := s.config.FS.Remove(s.getTablePath(id, suffix)); !errors.Is(err, fs.ErrNotExist) {
-			s.logCleanupError(err)
+	s.logCleanupError(s.removeTables(func(other uint64) bool { return other == id }))
+}
+
+// removeTables removes the files whose table ID is selected. A file with another kind of name has ID 0.
+func (s *Store) removeTables(isSelected func(id uint64) bool) error {
+	names, err := s.config.FS.List(s.getPath(tablesName))
+	for _, name := range names {
+		prefix, _, _ := strings.Cut(name, ".")
+		if id, _ := strconv.ParseUint(prefix, 10, 64); isSelected(id) {
+			err = errors.Join(err, s.config.FS.Remove(s.config.FS.PathJoin(s.getPath(tablesName), name)))
 		}
 	}
+	return err
 }
 
 func (s *Store) logCleanupError(err error) {
@@ -42,15 +55,5 @@ func (s *Store) logCleanupError(err error) {
 
 // removeUnusedTables keeps only the tables that recovery has read.
 func (s *Store) removeUnusedTables() error {
-	var used []string
-	for _, id := range s.writer.installedTables {
-		used = append(used, s.getTablePath(id, entriesSuffix), s.getTablePath(id, resultsSuffix))
-	}
-	names, err := s.config.FS.List(s.getPath(tablesName))
-	for _, name := range names {
-		if path := s.config.FS.PathJoin(s.getPath(tablesName), name); !slices.Contains(used, path) {
-			err = errors.Join(err, s.config.FS.Remove(path))
-		}
-	}
-	return err
+	return s.removeTables(func(id uint64) bool { return !slices.Contains(s.writer.installedTables, id) })
 }
