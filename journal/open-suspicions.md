@@ -56,6 +56,6 @@ These were all the entries that could lose data or answer wrongly, apart from K1
 |---|---|
 | An administrative attempt that a proxy holds through 256 later requests applies again. | The clients now date each attempt, and a node refuses one after 315 s (`TestAdministrativeCallHasAStartThatTheNodeChecks`). It would still apply after 256 changes of the schema or the members within that time. A purge is never repeated after an unknown outcome. |
 | Import stores a decimal partition as the keyword `0E-8`. | It now rejects those rows (`TestDecimalPartitionInExponentFormIsRejectedAsAKeyword`). |
-| Import stores fastparquet's partition value `a/` as `a`, and DuckDB's one-element list `[10  1]` as two keywords. | No reader can tell. The first has the directory of `a`, and the second [the bytes of a NumPy array](bugs/W61-list-element-split-at-line-break.md). |
+| Import stores fastparquet's partition value `a/` as `a`, and DuckDB's one-element list `[10  1]` as two keywords. | No reader can tell the first, which has the directory of `a`. The second [is now rejected](bugs/U15-ambiguous-lists.md). |
 | CON-8 and CON-11 | They were H17 and L14, which are fixed. |
 | A crash hides a promotion. | It was an outage: [H240](bugs/H240-crash-hides-a-promotion.md). |

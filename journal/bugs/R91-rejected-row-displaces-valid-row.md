@@ -11,4 +11,6 @@ With 1,000 rows between them, it imported the first.
 for all rows. After an interruption, `--resume` rejected 990 valid rows of which some were applied. It also repeated a row over another client's edit, in 3 of 3 runs (L130), which is worse than this bug.
 A fix needs a checkpoint format with an outcome for each row.
 
-**Test.** The bug is open, and `r91_rejected_row_displaces_valid_row.py` shows it. Import lists each row that it rejects, and exits with 1.
+**Fix.** [Each row is now an operation of its own](../import-rows-in-order.md). The checkpoint has an outcome for each.
+
+**Test.** `TestImportEqualsOneImportForEachRow`.
