@@ -24,7 +24,11 @@ func (b browser) getText(selector string) string {
 	return b.evaluate(b.t, "document.querySelector("+strconv.Quote(selector)+")?.textContent")
 }
 
-func (b browser) waitForSearch() { b.waitForText("#run-search:enabled", "Search") }
+func (b browser) waitForSearch() {
+	waitUntil(b.t, func(t *assert.CollectT) {
+		require.Equal(t, "false", b.evaluate(t, "document.getElementById('results-page').ariaBusy"))
+	})
+}
 
 func (b browser) runSearch(target, filter string) string {
 	b.submitSearch(target, filter)

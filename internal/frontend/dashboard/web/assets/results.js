@@ -2,14 +2,24 @@
 
 import { createBadge, createElement, fillTable, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
-import { createJsonText, createValueText, formatText } from "./values.js";
+import { createIsolatedText, createJsonText, createValueText, formatText } from "./values.js";
 
 const MAX_PAYLOAD_LENGTH = 500;
 
+// The text that the last click on an id has put into the field "Similar to".
+let clickedTarget = null;
+
+// New words start a text search, unless the target was typed too.
+export function clearClickedTarget() {
+  if (getElement("target").value === clickedTarget) getElement("target").value = "";
+  clickedTarget = null;
+}
+
 function createIdButton(id) {
-  const button = createElement("button", { type: "button", title: "Find similar records" }, formatText(id));
+  const button = createElement("button", { type: "button", title: "Find similar records" }, createValueText(id));
   button.onclick = () => {
-    getElement("target").value = formatText(id);
+    clickedTarget = formatText(id);
+    getElement("target").value = clickedTarget;
     getElement("text").value = "";
     getElement("search").requestSubmit();
   };
@@ -37,7 +47,7 @@ export function showRecords(records, fieldTypes) {
     return [
       createIdButton(record.id),
       ...measures.map((name) => createElement("span", {}, record[name]?.toFixed(4) ?? "unknown")),
-      ...fieldNames.map((name) => createValueText(fields.get(name))),
+      ...fieldNames.map((name) => createValueText(fields.get(name), isText(name))),
       createPayloadCell(record.payload),
     ];
   });
@@ -45,35 +55,29 @@ export function showRecords(records, fieldTypes) {
   getElement("results").parentElement.scrollTo(0, 0);
 }
 
-// Says how the typed text was changed or relaxed.
-export function showTextNotes({ corrections = {}, text_match: match, incomplete_terms: isIncomplete }) {
-  getElement("text-notes").textContent = [
-    ...Object.entries(corrections).map(([typed, terms]) => `“${typed}” also matches “${terms.join("”, “")}”.`),
-    match === "any" && "No record has all of the words.",
-    isIncomplete && "A limit on expansions may have cut the matches.",
-  ].filter(Boolean).join(" ");
+const joinParts = (parts, separator) => parts.flatMap((part, index) => (index > 0 ? [separator, part] : [part]));
+
+// A note is a string or a list of strings and elements.
+function listNotes(page, { selections, hasTypedFilter, isHybrid }) {
+  const { corrections = {}, incomplete_facets: incompleteFacets = [] } = page;
+  const hasFacets = Object.values(page.facets ?? {}).some((buckets) => buckets.length > 0);
+  return [
+    ...Object.entries(corrections).map(([typed, terms]) =>
+      ["“", createIsolatedText(typed), "” also matches “", ...joinParts(terms.map(createIsolatedText), "”, “"), "”."]),
+    page.text_match === "any" && `No record ${hasTypedFilter ? "that passes the filter " : ""}has all of the words.`,
+    ...selections.map(([field, values]) =>
+      [`Only records whose ${field} is `, ...joinParts(values.map((value) => createValueText(value)), " or "), " are shown."]),
+    page.incomplete_terms && "A limit on expansions may have cut the matches.",
+    page.isCut && "A search ends after 1,000 records. Narrow it to see others.",
+    hasFacets && page.estimated && "The counts are estimates from a sample, so the most frequent values may be other ones.",
+    hasFacets && isHybrid && "The counts include only the records that match the words.",
+    incompleteFacets.length > 0 && `More frequent values of ${incompleteFacets.join(" and ")} may be missing.`,
+  ].filter(Boolean);
 }
 
-function createFacetOption(selected, value, count) {
-  const checkbox = createElement("input", { type: "checkbox" });
-  checkbox.checked = selected.has(value);
-  checkbox.onchange = () => {
-    if (!selected.delete(value)) selected.add(value);
-    getElement("search").requestSubmit();
-  };
-  const countText = createElement("span", { class: "muted" }, count === undefined ? "" : formatCount(count));
-  return createElement("label", {}, checkbox, createValueText(value), countText);
-}
-
-// A checked value stays listed even if it is not among the buckets, so that it can be cleared.
-export function showFacets(facets, bucketsByField = {}) {
-  const buckets = new Map(Object.entries(bucketsByField));
-  getElement("facets").replaceChildren(...facets.flatMap(({ field, selected }) => {
-    const counts = new Map(buckets.get(field)?.map(({ value, count }) => [value, count]));
-    const options = [...new Set([...counts.keys(), ...selected])]
-      .map((value) => createFacetOption(selected, value, counts.get(value)));
-    return options.length > 0 ? createElement("fieldset", {}, createElement("legend", {}, field), ...options) : [];
-  }));
+// Says how the typed text was changed or relaxed, and what the page and its counts omit. page is undefined after an error.
+export function showNotes(page, request) {
+  getElement("text-notes").replaceChildren(...joinParts(page ? listNotes(page, request) : [], " ").flat());
 }
 
 export function showProfile(profile) {

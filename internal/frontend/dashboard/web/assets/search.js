@@ -2,18 +2,21 @@
 
 import { callApi } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
-import { parsePage } from "./records.js";
-import { showFacets, showProfile, showRecords, showTextNotes } from "./results.js";
-import { buildRequest } from "./search_request.js";
+import { createFacet, showFacets } from "./facets.js";
+import { formatDuration } from "./format.js";
+import { clearClickedTarget, showNotes, showProfile, showRecords } from "./results.js";
+import { describeRange, fetchPage } from "./search_page.js";
+import { buildRequest, readForm } from "./search_request.js";
 
 const FACET_TYPES = ["keyword", "keyword_list", "bool"];
 const MAX_FACET_COUNT = 4;
 const SUGGESTION_LIMIT = 5;
 
 let fieldTypes = new Map();
-// Each has a field, and the set of its checked values.
 let facets = [];
+let shownRequest = null;
+// isSearching says that the shown page is about to be replaced by that of another request.
+let isSearching = false;
 // A response is shown only if no later request of its kind has been sent.
 let searchCount = 0;
 let suggestionCount = 0;
@@ -24,47 +27,55 @@ export function setSearchSchema({ schema, indexes = [] }) {
   getElement("text-label").hidden = !readyFields.some((field) => fieldTypes.get(field) === "text");
   if (getElement("text-label").hidden) getElement("text").value = "";
   facets = readyFields.filter((field) => FACET_TYPES.includes(fieldTypes.get(field))).slice(0, MAX_FACET_COUNT)
-    .map((field) => facets.find((facet) => facet.field === field) ?? { field, selected: new Set() });
+    .map((field) => facets.find((facet) => facet.field === field) ?? createFacet(field));
 }
 
-function describePage({ records, next_cursor: nextCursor, count, estimated }, request, offset) {
-  if (offset === 0 && !nextCursor) return `${records.length} found`;
-  if (records.length === 0) return "no more found";
-  const range = offset === 0 ? `the first ${records.length}` : `${offset + 1} to ${offset + records.length}`;
-  return request.isCounted ? `${range} of ${estimated ? "about " : ""}${formatCount(count)}` : range;
+// Results stay visible while the form is edited, but must not pass for those of the new input.
+function markOutdatedResults() {
+  getElement("outdated").hidden = !shownRequest || shownRequest.form === readForm();
 }
 
 function setPageButton(id, request, position) {
   getElement(id).hidden = !position;
-  getElement(id).onclick = () => showPage(() => request, position);
+  getElement(id).onclick = () => {
+    if (isSearching || request.form !== readForm()) getElement("search").requestSubmit();
+    else showPage(() => request, position, true);
+  };
 }
 
-// position has the page's cursor, the number of records before it, and the position of the previous page.
-async function showPage(getRequest, position) {
+function showResponse(request, page, position, durationMs) {
+  shownRequest = page && request;
+  getElement("result-summary").textContent = page ? `${describeRange(page, request)} in ${formatDuration(durationMs)}` : "";
+  if (page) showRecords(page.records, fieldTypes);
+  else getElement("results").replaceChildren();
+  showNotes(page, request);
+  showFacets(request?.facets ?? [], page ?? {});
+  showProfile(page?.profile);
+  setPageButton("previous-page", request, position.previous);
+  setPageButton("next-page", request, page?.next);
+}
+
+// fetchPage describes position. isPaging says that the shown page belongs to the same request, so it outlasts an error.
+async function showPage(getRequest, position, isPaging) {
   const searchNumber = ++searchCount;
   const startTime = performance.now();
+  isSearching = !isPaging;
   clearSuggestions();
-  getElement("run-search").disabled = true;
+  getElement("results-page").ariaBusy = "true";
   let request, page, error;
   try {
     request = getRequest();
-    page = parsePage(await callApi(request.path, request.encodeBody(position.cursor)));
+    page = await fetchPage(request, position);
   } catch (caught) {
     error = caught;
   }
   if (searchNumber !== searchCount) return;
-  getElement("run-search").disabled = false;
+  isSearching = false;
+  getElement("results-page").ariaBusy = "false";
   getElement("search-error").textContent = error?.message ?? "";
-  getElement("result-summary").textContent = page
-    ? `${describePage(page, request, position.offset)} in ${formatDuration(performance.now() - startTime)}` : "";
-  if (page) showRecords(page.records, fieldTypes);
-  else getElement("results").replaceChildren();
-  showTextNotes(page ?? {});
-  showFacets(request?.facets ?? [], page?.facets);
-  showProfile(page?.profile);
-  setPageButton("previous-page", request, position.previous);
-  setPageButton("next-page", request, page?.next_cursor
-    && { cursor: page.next_cursor, offset: position.offset + page.records.length, previous: position });
+  if (page || !isPaging) showResponse(request, page, position, performance.now() - startTime);
+  markOutdatedResults();
+  if (!getElement("facets").contains(document.activeElement)) getElement("console").scrollIntoView();
 }
 
 function clearSuggestions() {
@@ -93,13 +104,11 @@ export function startSearchConsole() {
   const form = getElement("search");
   form.onsubmit = (event) => {
     event.preventDefault();
-    showPage(() => buildRequest(facets), { offset: 0 });
+    showPage(() => buildRequest(facets), { offset: 0 }, false);
   };
-  // A browser ignores Enter while the button is disabled, but a new search replaces a slow one.
-  form.onkeydown = (event) => {
-    if (event.key !== "Enter" || event.isComposing || event.target.tagName !== "INPUT") return;
-    event.preventDefault();
-    form.requestSubmit();
+  form.oninput = markOutdatedResults;
+  getElement("text").oninput = () => {
+    clearClickedTarget();
+    showSuggestions();
   };
-  getElement("text").oninput = showSuggestions;
 }

@@ -3,7 +3,6 @@
 import { getElement } from "./dom.js";
 
 const SAMPLE_SIZE = 10000;
-const FACET_LIMIT = 6;
 
 // Returns text unchanged if it is JSON, since parsing would round large integers.
 function checkJson(name, text) {
@@ -16,45 +15,78 @@ function checkJson(name, text) {
 }
 
 // The target is a JSON string, which is an id; or a list of numbers; or else an id as it is.
-function encodeTarget(target) {
-  if (/^".*"$/s.test(target)) return `"like_id": ${checkJson("quoted id", target)}`;
-  if (/^\s*\[\s*-?\d[\d\s,.eE+-]*\]?\s*$/.test(target)) return `"embedding": ${checkJson("embedding", target)}`;
-  return `"like_id": ${JSON.stringify(target)}`;
+function parseTarget(target) {
+  if (/^".*"$/s.test(target)) return { like_id: JSON.parse(checkJson("quoted id", target)) };
+  if (/^\s*\[\s*-?\d[\d\s,.eE+-]*\]?\s*$/.test(target)) return { embedding: checkJson("embedding", target) };
+  return target ? { like_id: target } : {};
 }
 
-// Returns the typed filter, as JSON text, with the conditions of the checked facet values added.
-function encodeFilter(typedFilter, facets) {
-  const conditions = facets.filter(({ selected }) => selected.size > 0).map(({ field, selected }) =>
-    `${JSON.stringify(field)}: ${JSON.stringify({ in: [...selected] })}`);
-  return `{${[typedFilter.slice(1, -1).trim(), ...conditions].filter(Boolean).join(", ")}}`;
+// Returns the JSON text of an object with the members of objectText, and those of members that are not undefined.
+function addMembers(objectText, members) {
+  const texts = [objectText, JSON.stringify(members)].map((text) => text.slice(1, -1).trim());
+  return `{${texts.filter(Boolean).join(", ")}}`;
 }
 
-// Returns the path, the facets that apply, and a function from a cursor to the body.
+// Returns the conditions without which the count and the facets of a vector search include records that it cannot return.
+function getRankableConditions(likeId, using = "default") {
+  return { $embedding: { name: using, exists: true }, ...(likeId !== undefined && { $id: { not_in: [likeId] } }) };
+}
+
+// Returns a filter that also has conditions, or null if it has no free key for them.
+function addConditions(filterText, conditions) {
+  const filter = JSON.parse(filterText);
+  if (!Object.keys(conditions).some((key) => Object.hasOwn(filter, key))) return addMembers(filterText, conditions);
+  return Object.hasOwn(filter, "$or") ? null : addMembers(filterText, { $or: [conditions] });
+}
+
+// Returns what the form's fields hold, for a comparison.
+export const readForm = () => JSON.stringify(
+  ["text", "target", "using", "filter", "limit", "consistency"].map((id) => getElement(id).value));
+
+// Returns the description of the request, with the functions that encode its bodies.
 export function buildRequest(allFacets) {
   const text = getElement("text").value.trim();
   const target = getElement("target").value;
+  const { like_id: likeId, embedding } = parseTarget(target);
+  const using = target && !getElement("using-label").hidden ? getElement("using").value : undefined;
   const typedFilter = checkJson("filter", getElement("filter").value.trim() || "{}");
   if (!typedFilter.startsWith("{")) throw new Error("The filter is not a JSON object.");
   const typedConditions = JSON.parse(typedFilter);
   const facets = allFacets.filter(({ field }) => !Object.hasOwn(typedConditions, field));
+  const selections = facets.filter(({ selected }) => selected.size > 0).map(({ field, selected }) => [field, [...selected]]);
+  // The count of a hybrid search omits the records that only the embedding finds.
+  const countedFilter = !target ? typedFilter : !text && addConditions(typedFilter, getRankableConditions(likeId, using));
+  const baseFilter = countedFilter || typedFilter;
+  const filter = addMembers(baseFilter, Object.fromEntries(selections.map(([field, values]) => [field, { in: values }])));
   const isRanked = Boolean(text || target);
-  const facetOptions = facets.map(({ field }) => [field, { limit: FACET_LIMIT, exclude_own_filter: true }]);
-  const options = {
-    [isRanked ? "k" : "limit"]: getElement("limit").valueAsNumber,
-    consistency: getElement("consistency").value,
-    text: text || undefined,
-    using: target && !getElement("using-label").hidden ? getElement("using").value : undefined,
-    count: true,
-    facets: facets.length > 0 ? Object.fromEntries(facetOptions) : undefined,
-    sample_size: SAMPLE_SIZE,
-    profile: true,
-  };
-  const members = [`"filter": ${encodeFilter(typedFilter, facets)}`, ...(target ? [encodeTarget(target)] : [])];
+  const sizeKey = isRanked ? "k" : "limit";
+  const pageSize = getElement("limit").valueAsNumber;
+  const consistency = getElement("consistency").value;
+  const encodeBody = (textOptions, options) =>
+    addMembers(`{"filter": ${filter}${embedding ? `, "embedding": ${embedding}` : ""}}`,
+      { text: text ? { query: text, ...textOptions } : undefined, like_id: likeId, using, consistency, ...options });
+  // One value more than is shown reveals that there are more.
+  const getFacetOptions = () => facets.map(({ field, limit }) => [field, { limit: limit + 1, exclude_own_filter: true }]);
   return {
     path: isRanked ? "v1/search" : "v1/query",
+    form: readForm(),
     facets,
-    // The count of a hybrid search omits the records that only the embedding finds.
-    isCounted: !(text && target),
-    encodeBody: (cursor) => `{${members.join(", ")}, ${JSON.stringify({ ...options, cursor }).slice(1)}`,
+    selections,
+    isRanked,
+    isHybrid: Boolean(text && target),
+    isCounted: Boolean(countedFilter),
+    hasTypedFilter: Object.keys(typedConditions).length > 0,
+    // This finds how the words match without the checked values.
+    uncheckedBody: text && selections.length > 0
+      && addMembers(`{"filter": ${baseFilter}}`, { text, k: 1, consistency: "strong" }),
+    encodePage: (textOptions, cursor) => encodeBody(textOptions, {
+      [sizeKey]: pageSize,
+      cursor,
+      count: true,
+      facets: facets.length > 0 ? Object.fromEntries(getFacetOptions()) : undefined,
+      sample_size: SAMPLE_SIZE,
+      profile: true,
+    }),
+    encodeNextRecord: (textOptions, cursor) => encodeBody(textOptions, { [sizeKey]: 1, cursor, consistency: "strong" }),
   };
 }

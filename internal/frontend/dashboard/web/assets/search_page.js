@@ -1,0 +1,44 @@
+// Fetches one results page, and describes what it covers.
+
+import { callApi } from "./api.js";
+import { formatCount } from "./format.js";
+import { parsePage } from "./records.js";
+
+// The pages of a search end after this many records.
+const MAX_RANKED_COUNT = 1000;
+
+// The cluster chooses between all and any words by the whole filter. That choice is made without the checked
+// values here, so that checking one only narrows the results, to the count beside it.
+async function fetchTextOptions({ path, uncheckedBody }) {
+  if (!uncheckedBody) return {};
+  const { text_match: match, corrections = {} } = JSON.parse(await callApi(path, uncheckedBody));
+  return { match, typos: Object.keys(corrections).length > 0 };
+}
+
+// position has the page's cursor, the number of records before it, the position of the previous page,
+// and the text options of the first page. The result has the response's members and those that follow from them.
+export async function fetchPage(request, position) {
+  const textOptions = position.textOptions ?? await fetchTextOptions(request);
+  const page = parsePage(await callApi(request.path, request.encodePage(textOptions, position.cursor)));
+  const end = position.offset + page.records.length;
+  const isExact = request.isCounted && !page.estimated;
+  // Each full page of a search has a cursor, also the last.
+  const hasNext = Boolean(page.next_cursor) && (!request.isRanked || (isExact && page.count > end)
+    || JSON.parse(await callApi(request.path, request.encodeNextRecord(textOptions, page.next_cursor))).records.length > 0);
+  return {
+    ...page,
+    offset: position.offset,
+    next: hasNext && { cursor: page.next_cursor, offset: end, previous: position, textOptions },
+    isCut: request.isRanked && end >= MAX_RANKED_COUNT && !(isExact && page.count <= end),
+  };
+}
+
+export function describeRange({ records, offset, next, isCut, count, estimated }, { isCounted }) {
+  const end = offset + records.length;
+  const isLast = !next && !isCut;
+  if (offset === 0 && isLast) return `${formatCount(end)} found`;
+  if (records.length === 0) return "no more found";
+  const range = offset === 0 ? `the first ${formatCount(end)}` : `${formatCount(offset + 1)} to ${formatCount(end)}`;
+  if (isLast) return `${range} of ${formatCount(end)}`;
+  return isCounted ? `${range} of ${estimated ? "about " : ""}${formatCount(count)}` : range;
+}
