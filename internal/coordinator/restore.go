@@ -156,7 +156,8 @@ func checkRestoredCount(storedCount, expectedCount uint64) error {
 	return nil
 }
 
-// sealRestore seals every shard, and marks the restore as done if they still hold recordCount records.
+// sealRestore seals every shard, and marks the restore as done if they still hold recordCount records,
+// and none was recovered. A recovery raises a shard's version above that of a seal.
 func (c *Coordinator) sealRestore(ctx context.Context, restore metadata.Restore, recordCount uint64) error {
 	totals, err := c.sealShards(ctx, restore)
 	if err != nil {
@@ -165,6 +166,11 @@ func (c *Coordinator) sealRestore(ctx context.Context, restore metadata.Restore,
 	_, err = c.updateRestore(ctx, func(state *metadata.State) error {
 		if state.Restore != restore {
 			return newConcurrentRestoreError(restore.BackupID)
+		}
+		// Delete markers are not counted, so only this check shows that a recovery may have lost some.
+		if totals.MaxVersion > getVersionLimit(restore) {
+			return apierror.New(apierror.InvalidArgument,
+				"a recovery during the restore may have lost records or delete markers; repeat the restore")
 		}
 		state.Restore.Done = true
 		return checkRestoredCount(totals.RecordCount, recordCount)

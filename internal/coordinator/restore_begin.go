@@ -193,7 +193,7 @@ func (c *Coordinator) confirmRestore(ctx context.Context, state *metadata.State,
 		state.Expiry.MarkRestored()
 		raiseRestoredVersions(state, totals.MaxVersion)
 		return nil
-	case restore.Compared && totals.RecordCount >= restore.RecordCount:
+	case restore.Compared && totals.RecordCount >= restore.RecordCount && totals.MaxVersion <= getVersionLimit(*restore):
 		return nil
 	}
 	restore.Compared, restore.RecordCount = false, 0

@@ -125,6 +125,18 @@ func TestRestoreLoadsAgainIfRecordsAreLostAfterTheComparison(t *testing.T) {
 	})
 }
 
+func TestRestoreLoadsAgainAfterARecoveryThatLosesNoRecord(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newRestoreFixture(t)
+		f.backups.raiseVersion(f.metadata.state.Load().Shards[1].Range, 1<<40)
+		require.ErrorContains(t, f.finishWithFault(func() error { return nil }), "may have lost records or delete markers")
+		f.requireBegin(false, false, "b1")
+		require.NoError(t, f.finishWithFault(func() error { return nil }))
+		f.requireBegin(true, false, "")
+	})
+}
+
 func TestBeginRestoreIsRefusedDuringAPurge(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
