@@ -159,13 +159,13 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 	defer r.releasePage()
 	r.splitPositions(table)
 	r.missingRanges, r.failure, r.hasSkipped, r.hasMore = nil, nil, false, false
-	positions, first := r.cursor.Positions, r.cursor.Next
+	positions, order := r.cursor.Positions, r.cursor.ListReadOrder()
 	// pages and failures hold the results of the probes from the current wave on.
 	var pages []*peerpb.ScanChangesResponse
 	var failures []*apierror.Error
 	for start, count := 0, 0; start < len(positions); start += count {
 		count = min(changeWaveSize, len(positions)-start)
-		getIndex := func(i int) int { return (first + start + i) % len(positions) }
+		getIndex := func(i int) int { return order[start+i] }
 		if len(pages) < count {
 			// A page may be full after any wave, so the probes run ahead only in proportion to the shards read.
 			extraCount := 3 * start
@@ -174,12 +174,15 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 			}
 			minCount := count - len(pages)
 			maxCount := min(minCount+extraCount, len(positions)-start-len(pages))
-			newPages, newFailures := r.probeShards(ctx, table, getIndex(len(pages)), minCount, maxCount)
+			newPages, newFailures := r.probeShards(ctx, table, order[start+len(pages):][:maxCount], minCount)
 			pages, failures = append(pages, newPages...), append(failures, newFailures...)
 		}
 		hasChanges := make([]bool, count)
 		for i := range count {
-			position := positions[getIndex(i)]
+			position := &positions[getIndex(i)]
+			if failures[i] == nil && position.AwaitsCopy() {
+				position.Sequence, position.Epoch = pages[i].LastSequence, pages[i].LastEpoch
+			}
 			hasChanges[i] = failures[i] == nil && r.request.Cursor != "" &&
 				(pages[i].LastSequence != position.Sequence || pages[i].LastEpoch != position.Epoch || len(position.CopiedKey) > 0)
 		}
@@ -200,7 +203,7 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 				failures[i] = apierror.New(apierror.Unavailable, "its replicas lack a split, until `lagbound recover` has repeated it")
 			}
 			if !r.isFull() {
-				r.cursor.Next = getIndex(i + 1)
+				r.cursor.Next = (getIndex(i) + 1) % len(positions)
 			} else if failures[i] == nil || isExpired(failures[i]) {
 				continue // A later page reads this shard.
 			}

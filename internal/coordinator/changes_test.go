@@ -24,6 +24,8 @@ type fakeChangeLog struct {
 	isSplitLost  atomic.Bool
 	// isRefused, if set, runs at the start of each call.
 	isRefused atomic.Pointer[func(context.Context, *peerpb.ScanChangesRequest) bool]
+	// scanLog, if set, answers the calls that are not probes.
+	scanLog atomic.Pointer[func(*peerpb.ScanChangesRequest) *peerpb.ScanChangesResponse]
 }
 
 func (l *fakeChangeLog) ScanChanges(
@@ -36,6 +38,8 @@ func (l *fakeChangeLog) ScanChanges(
 		response.Refusal = &peerpb.Refusal{
 			Range: request.Range, Error: apierror.New(apierror.CursorExpired, "lost split").ToProto(),
 		}
+	} else if scanLog := l.scanLog.Load(); scanLog != nil && request.AfterSequence != nil {
+		return (*scanLog)(request), nil
 	} else if request.AfterSequence != nil {
 		for sequence := *request.AfterSequence + 1; sequence <= response.LastSequence; sequence++ {
 			response.Changes = append(response.Changes, &peerpb.LoggedChange{Sequence: sequence, Id: []byte("a"), Deleted: true})

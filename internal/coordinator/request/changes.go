@@ -95,6 +95,15 @@ type ChangePosition struct {
 	CopiedKey []byte
 }
 
+// AwaitsCopy reports whether the consumer has yet to get the first existing record of Range, and so needs no change in it.
+func (p ChangePosition) AwaitsCopy() bool {
+	if len(p.CopiedKey) == 0 {
+		return false
+	}
+	copiedKey := record.Key(p.CopiedKey)
+	return copiedKey == record.Key{} || copiedKey.Hash() < p.Range.First
+}
+
 // ChangeCursor is a consumer's position in every shard of a partition.
 type ChangeCursor struct {
 	Partition Partition
@@ -110,6 +119,24 @@ func (c ChangeCursor) IsSelective() bool { return c.Partition.Count > 1 || c.IsC
 // IsCopying reports whether the consumer has yet to get some of the existing records.
 func (c ChangeCursor) IsCopying() bool {
 	return slices.ContainsFunc(c.Positions, func(position ChangePosition) bool { return len(position.CopiedKey) > 0 })
+}
+
+// ListReadOrder returns the indexes of Positions in the order in which a page reads them. Existing records fill any page,
+// so the shards that are copied come first, and those that await the copy last. Few shards are then partly
+// copied at a time, and the position of each one keeps up with its log.
+func (c ChangeCursor) ListReadOrder() []int {
+	var copied, copying, awaiting []int
+	for i := range c.Positions {
+		switch index := (c.Next + i) % len(c.Positions); {
+		case len(c.Positions[index].CopiedKey) == 0:
+			copied = append(copied, index)
+		case c.Positions[index].AwaitsCopy():
+			awaiting = append(awaiting, index)
+		default:
+			copying = append(copying, index)
+		}
+	}
+	return slices.Concat(copied, copying, awaiting)
 }
 
 // Encode returns the text that parseChangeCursor reads, in the oldest format that holds the cursor.
