@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -187,13 +188,18 @@ func checkEncodable(operation *lagboundv1.Operation, byteCount int) *Error {
 	for name, value := range operation.GetFields() {
 		keywords := value.GetKeywordList().GetKeywords()
 		if isInvalidText(name) || isInvalidText(value.GetKeyword()) || isInvalidText(value.GetText()) ||
-			slices.ContainsFunc(keywords, isInvalidText) {
+			isInvalidText(value.GetJsonNumber()) || slices.ContainsFunc(keywords, isInvalidText) {
 			return newError(InvalidArgument, "the name or value of field %.64q is not valid UTF-8", name)
 		}
 	}
-	for name := range operation.GetIncrement() {
+	return cmp.Or(checkNames("field", operation.GetIncrement()), checkNames("embedding", operation.GetEmbeddings()),
+		checkNames("embedding", operation.GetFloat16Embeddings()))
+}
+
+func checkNames[V any](kind string, values map[string]V) *Error {
+	for name := range values {
 		if isInvalidText(name) {
-			return newError(InvalidArgument, "the name of field %.64q is not valid UTF-8", name)
+			return newError(InvalidArgument, "the name of %s %.64q is not valid UTF-8", kind, name)
 		}
 	}
 	return nil

@@ -158,6 +158,16 @@ func TestUnencodableOperationFailsAlone(t *testing.T) {
 	require.Equal(t, []string{"1"}, store.getPayloads("a"))
 }
 
+func TestInvalidUTF8InAnyStringFailsOnlyItsOperation(t *testing.T) {
+	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
+	named, packed, number := newPut("b", "1"), newPut("c", "1"), newPut("d", "1")
+	named.Embeddings = map[string]*lagboundv1.Embedding{"image\xff": {Values: []float32{0.1}}}
+	packed.Float16Embeddings = map[string][]byte{"image\xff": {0, 60}}
+	number.Fields = map[string]*lagboundv1.Value{"price": {Kind: &lagboundv1.Value_JsonNumber{JsonNumber: "\xff"}}}
+	response := writeOperations(t, client, newPut("a", "1"), named, packed, number)
+	require.Equal(t, []Code{0, InvalidArgument, InvalidArgument, InvalidArgument}, getCodes(response))
+}
+
 func TestOperationAboveTheNodesLimitIsNotSent(t *testing.T) {
 	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
 	response := writeOperations(t, client, newPut("a", "1"), newPut("b", strings.Repeat("1", record.MaxGRPCFieldBytes)))

@@ -87,11 +87,27 @@ func (c *Coordinator) applyOperations(
 	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout)})
 	operations = c.repeatWithCurrentSchema(ctx, &dispatcher, operations, messages, size)
 	operations = c.lookUpFormerEncodings(ctx, &dispatcher, operations, messages, size)
+	reportAbsentRecordsAsConflicts(operations, messages)
 	// Leaders refuse elastic writes first, so those refusals must not start the shedding of others.
 	if !isElastic {
 		c.recordAdmission(operations)
 	}
 	return operations, nil
+}
+
+// reportAbsentRecordsAsConflicts corrects the error of a conditional put that KeepUnreadParts has converted to a patch
+// without upsert. Another encoding would change the fingerprint by which every release recognizes a repeated write.
+func reportAbsentRecordsAsConflicts(operations []operation, messages []*lagboundv1.Operation) {
+	for i := range operations {
+		failed, message := &operations[i], messages[i]
+		if failed.err == nil || failed.err.Code != apierror.NotFound {
+			continue
+		}
+		if !failed.failIfPreviousFailed() && message.GetOp() == lagboundv1.OperationKind_OPERATION_KIND_PUT {
+			failed.err = apierror.New(apierror.VersionConflict, "if_version is %d, but record %q does not exist",
+				message.GetIfVersion(), message.Id)
+		}
+	}
 }
 
 // setResult describes an operation that has succeeded.

@@ -59,9 +59,17 @@ func newProvider(config Config) (*sdktrace.TracerProvider, error) {
 	return sdktrace.NewTracerProvider(
 		sdktrace.WithBatcher(exporter, sdktrace.WithMaxQueueSize(maxQueuedSpanCount),
 			sdktrace.WithMaxExportBatchSize(maxQueuedSpanCount/4), sdktrace.WithBatchTimeout(exportInterval)),
-		sdktrace.WithResource(resource.NewSchemaless(attribute.String("service.name", "lagbound"),
-			attribute.String("service.instance.id", config.NodeName), attribute.String("service.version", config.Version))),
+		sdktrace.WithResource(newResource(config)),
 	), nil
+}
+
+// newResource describes the node. OTEL_SERVICE_NAME and OTEL_RESOURCE_ATTRIBUTES override its defaults.
+func newResource(config Config) *resource.Resource {
+	defaults := []attribute.KeyValue{
+		attribute.String("service.name", "lagbound"), attribute.String("service.instance.id", config.NodeName),
+		attribute.String("service.version", config.Version),
+	}
+	return resource.NewSchemaless(append(defaults, resource.Environment().Attributes()...)...)
 }
 
 // Close exports the queued spans, unless the collector is slow.

@@ -59,6 +59,13 @@ func TestEndpointsAreAcceptedAsPeopleTypeThem(t *testing.T) {
 	}
 }
 
+func TestEnvironmentOverridesTheResourceOfSpans(t *testing.T) {
+	t.Setenv("OTEL_SERVICE_NAME", "listings")
+	t.Setenv("OTEL_RESOURCE_ATTRIBUTES", "service.instance.id=pod-1")
+	require.Equal(t, "service.instance.id=pod-1,service.name=listings,service.version=1",
+		newResource(Config{NodeName: "n1", Version: "1"}).String())
+}
+
 func BenchmarkUntracedRequest(b *testing.B) {
 	tracer, err := NewTracer(Config{SlowQueryThreshold: time.Second})
 	require.NoError(b, err)

@@ -185,7 +185,9 @@ def _convert_float(path: str, value: float | np.floating[Any]) -> object:
 def _unwrap_object(path: str, value: object) -> object:
     if isinstance(value, time) and value.tzinfo is not None and value.utcoffset() is None:
         raise InvalidArgumentError(f"{path} is a time whose zone {value.tzinfo} needs a date")
-    # pandas' NaT is a subclass.
+    # pandas' Timestamp and NaT are subclasses, and NaT has no zone.
+    if isinstance(value, datetime) and value.tzinfo is not None:
+        return value.isoformat()
     if isinstance(value, (date, time)) and type(value) in (date, datetime, time):
         return value.isoformat()
     if isinstance(value, UUID):
