@@ -25,7 +25,7 @@ knows which. It says so by removing the checkpoint or omitting `--resume`. Every
 - A patch of only the changed columns cannot converge with one source version for each record, because a late patch does not say which of its columns a newer one has set. That needs a version for each field.
 - **Open:** an export has no delete markers, so after its import a late event creates a deleted record again. This can be fixed, and no code was written. Queries do not return markers, and
   the three file formats have no row for one. A row that deletes would also let an import remove records, and other programs would read it as a record. Backup and restore keep the markers.
-  `exc69_export_omits_delete_markers.py` shows it.
+  `e69_export_omits_delete_markers.py` shows it.
 
 ## Files as people save them
 
