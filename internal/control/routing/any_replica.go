@@ -49,9 +49,13 @@ func (r *Router) CallAnyReplica(ctx context.Context, shard *Shard, timeout time.
 			r.WaitUntilUnresponsive(callContext, node, maxReplicaProbeFailures)
 			cancel()
 		})
+		start := time.Now()
 		refusal, err := call(callContext, node)
 		timer.Stop()
 		cancel()
+		if err == nil {
+			r.checkSlowness(node, time.Since(start))
+		}
 		if err == nil && refusal == nil {
 			return nil
 		}

@@ -160,13 +160,18 @@ func (r *Router) FindUnservedShard(ctx context.Context, ids []uint64) uint64 {
 // Concurrent requests for one node's view share a call.
 func (r *Router) RefreshShard(shard *Shard) {
 	for _, node := range shard.ListNodes() {
-		if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
-			r.probes.Start(func(ctx context.Context) {
-				r.fetchReport(ctx, node)
-				concurrent.Sleep(ctx, health.advanceRefreshInterval())
-				health.reportPending.Store(false)
-			})
-		}
+		r.refreshNode(node)
+	}
+}
+
+// refreshNode fetches the report of node in the background, unless that is in progress.
+func (r *Router) refreshNode(node transport.NodeID) {
+	if health := r.getHealth(node); health.reportPending.CompareAndSwap(false, true) {
+		r.probes.Start(func(ctx context.Context) {
+			r.fetchReport(ctx, node)
+			concurrent.Sleep(ctx, health.advanceRefreshInterval())
+			health.reportPending.Store(false)
+		})
 	}
 }
 

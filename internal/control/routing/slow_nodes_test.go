@@ -71,3 +71,23 @@ func TestSuspectStaysOneUntilAllItsReplicasServe(t *testing.T) {
 		require.False(t, router.isSuspect(2))
 	})
 }
+
+// H601.
+func TestCallsWithoutAHedgeLeaveASlowNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(clockOrigin.Add(time.Hour))) // A simulated clock begins in 2000.
+		router := newRouterWithDegradedNode(t, &peerpb.NodeReport{SlowCause: string(slowness.Disk)})
+		callCounts := map[transport.NodeID]int{}
+		for range 100 {
+			failures := router.CallAnyReplica(t.Context(), &Shard{Voters: []transport.NodeID{2, 3}}, time.Second,
+				func(_ context.Context, node transport.NodeID) (*peerpb.Refusal, error) {
+					callCounts[node]++
+					time.Sleep(map[transport.NodeID]time.Duration{2: hedgeDelay / 4, 3: time.Millisecond}[node])
+					return nil, nil
+				})
+			require.Nil(t, failures)
+			synctest.Wait()
+		}
+		require.Equal(t, map[transport.NodeID]int{2: 1, 3: 99}, callCounts)
+	})
+}
