@@ -11,8 +11,6 @@ import (
 	"time"
 )
 
-const reloadInterval = time.Second
-
 // nodeUsages are all required of a node's certificate, so that a certificate
 // issued to a client or to a web server cannot act as a peer.
 var nodeUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
@@ -22,15 +20,17 @@ type Paths struct{ Authority, Certificate, Key string }
 
 // Identity is a node's certificate and the CAs that it trusts. A change to the
 // files applies to the handshakes that begin a second later. While the files are
-// unreadable or inconsistent, their previous contents stay in effect. It is safe
+// unreadable, hung or inconsistent, their previous contents stay in effect. It is safe
 // for concurrent use, and a nil *Identity returns nil configurations.
 type Identity struct {
-	paths  Paths
+	load   func() (*material, error)
 	logger *slog.Logger
 
-	mutex       sync.Mutex
-	current     *material
+	mutex   sync.Mutex
+	current *material
+	// loadedAt is when the last reload began, and reloaded, unless it is nil, is closed when that ends.
 	loadedAt    time.Time
+	reloaded    chan struct{}
 	lastFailure string
 }
 
@@ -44,11 +44,12 @@ type material struct {
 
 // LoadIdentity fails unless the files hold a node certificate that is valid now.
 func LoadIdentity(paths Paths, logger *slog.Logger) (*Identity, error) {
-	current, err := loadMaterial(paths)
+	load := func() (*material, error) { return loadMaterial(paths) }
+	current, err := load()
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{paths: paths, logger: logger, current: current, loadedAt: time.Now()}, nil
+	return &Identity{load: load, logger: logger, current: current, loadedAt: time.Now()}, nil
 }
 
 // NewClientConfig returns the configuration of a client that trusts only the
@@ -121,28 +122,6 @@ func verifyNode(chain []*x509.Certificate, roots *x509.CertPool) (expiry time.Ti
 		}
 	}
 	return expiry, nil
-}
-
-func (i *Identity) getMaterial() *material {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if time.Since(i.loadedAt) < reloadInterval {
-		return i.current
-	}
-	i.loadedAt = time.Now()
-	loaded, err := loadMaterial(i.paths)
-	if err != nil {
-		if err.Error() != i.lastFailure {
-			i.logger.Error("certificate reload failed; the previous certificate stays in effect", "error", err)
-		}
-		i.lastFailure = err.Error()
-		return i.current
-	}
-	if !loaded.certificate.Leaf.Equal(i.current.certificate.Leaf) || !loaded.roots.Equal(i.current.roots) {
-		i.logger.Info("reloaded the certificates", "expiry", loaded.expiry)
-	}
-	i.current, i.lastFailure = loaded, ""
-	return loaded
 }
 
 // GetExpiry returns when the node's certificate or its CA expires.
