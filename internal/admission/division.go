@@ -17,9 +17,7 @@ func (p *Policy) CountAdmissible(write Cost, replicaCount int, listCosts func() 
 	if write.DiskBytes > p.DiskWindow || !p.HasServingReplica {
 		return 0
 	}
-	fitsWork := func(part Cost) bool {
-		return part.Work.computeUsage(p.serving[p.requiredCount-1].WorkWindow) <= maxPartShare*float64(replicaCount)
-	}
+	fitsWork := func(part Cost) bool { return p.fitsWork(part, replicaCount) }
 	dividesKeywords := p.shouldDivideKeywords(write)
 	if !dividesKeywords && fitsWork(write) {
 		return 0
@@ -38,6 +36,15 @@ func (p *Policy) CountAdmissible(write Cost, replicaCount int, listCosts func() 
 		return count
 	}
 	return countFitting(operations, func(part Cost) bool { return p.Memory.AllowsPart(part.Weight, part.MemoryBytes) })
+}
+
+// CountFittingWork is CountAdmissible for operations that take no memory. It requires that one has returned a part.
+func (p *Policy) CountFittingWork(operations []Cost, replicaCount int) int {
+	return countFitting(operations, func(part Cost) bool { return p.fitsWork(part, replicaCount) })
+}
+
+func (p *Policy) fitsWork(part Cost, replicaCount int) bool {
+	return part.Work.computeUsage(p.serving[p.requiredCount-1].WorkWindow) <= maxPartShare*float64(replicaCount)
 }
 
 // shouldDivideKeywords reports whether write has too many keywords for one part, and the shard has room for its parts.

@@ -18,6 +18,12 @@ func (r *Replica) TakeFittingOperations(write *statemachine.Write) *statemachine
 	if count == 0 {
 		return write
 	}
+	if r.GetState().RecordCount >= policy.Memory.RecordLimit {
+		// The record limit will refuse these operations, so they need no memory. Apply repeats a read that has failed.
+		if absentCount, _ := write.CountLeadingAbsentRecords(r.set.config.Store); absentCount > count {
+			count = max(count, policy.CountFittingWork(write.ListOperationCosts()[:absentCount], len(r.set.List())))
+		}
+	}
 	return write.TakeFirstOperations(count)
 }
 

@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -44,6 +45,32 @@ func TestLeaderDefersAllButTheFirstPartOfAWriteWithManyKeywords(t *testing.T) {
 	for i, failure := range response.Results[0].Errors {
 		require.EqualValues(t, appliedCount+i, failure.Index)
 		require.Equal(t, apierror.Overloaded, failure.Error.Code)
+	}
+}
+
+// R629
+func TestFullShardRefusesCreatesWithManyKeywordsInOnePart(t *testing.T) {
+	const createCount, unlimited = 500, 1 << 30
+	f, put := startKeywordFixture(t, 10<<10)
+	f.completeUpgrade()
+	_, failure := f.replica.Propose(machinetest.NewWrite(t, "", put), false).Wait(t.Context())
+	require.Nil(t, failure)
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
+		Serving: true, Window: unlimited, DiskWindow: unlimited, IndexedWeight: unlimited,
+		Memory: capacity.ShardLimits{RecordLimit: f.replica.GetState().RecordCount, KeywordBytes: 10 << 10},
+	}}})
+	var operations []record.Operation
+	for i := range createCount {
+		operations = append(operations, machinetest.NewOperation(record.Put, "new"+strconv.Itoa(i)))
+		operations[i].Fields = put.Fields
+	}
+	part := f.replica.TakeFittingOperations(machinetest.NewWrite(t, "", append(operations, put)...))
+	require.Equal(t, createCount, statemachine.CountOperations(part), "the put of a stored record is in the next part")
+	result, failure := f.replica.Propose(part, false).Wait(t.Context())
+	require.Nil(t, failure)
+	require.Len(t, result.Errors, createCount)
+	for _, refused := range result.Errors {
+		require.Equal(t, apierror.CapacityExceeded, refused.Error.Code)
 	}
 }
 

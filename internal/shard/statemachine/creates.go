@@ -39,6 +39,17 @@ func (w *Write) HasCreateBeyondLimit(source *store.Store, recordCount, limit uin
 	return false, nil
 }
 
+// CountLeadingAbsentRecords returns the number of operations before the first whose record source holds.
+func (w *Write) CountLeadingAbsentRecords(source *store.Store) (count int, _ error) {
+	versions, err := w.readVersions(source)
+	for ; err == nil && count < len(w.operations); count++ {
+		if _, exists := versions[w.operations[count].Key]; exists {
+			break
+		}
+	}
+	return count, err
+}
+
 func canCreateRecord(operation record.Operation) bool {
 	return operation.Kind == record.Put || operation.Upsert
 }

@@ -1,0 +1,20 @@
+# R629: a full node took over 10 s to refuse a batch of creates with lists or text
+
+**Found by** a model tester.
+
+**How it showed.** Python abandoned its attempts, and reported `OutcomeUnknownError` instead of `CapacityExceededError` for 1,000 creates.
+
+**Cause.** The leader divided the write by the memory of its keywords, although the record limit would refuse each create. On a full shard the parts are tiny, and each waits for a report.
+
+**Fix.** On a shard at its record limit, the leading operations on absent records form one part, which only the index work divides. Admission still sees their whole cost,
+so they cannot take unreserved memory if a delete makes room meanwhile. The refusal of 1,000 creates takes 0.4 s with lists, and 0.1 s with text.
+
+**Test.** `TestFullShardRefusesCreatesWithManyKeywordsInOnePart`.
+
+**Still open.** A batch that alternates such creates with puts of stored records still has many parts. With one stored record in ten, 701 of 1,000 operations ended as `OutcomeUnknownError` after 9 s.
+
+| option | verdict |
+|---|---|
+| Propose all absent records first. | Coordinators take the deferred operations for a suffix, so this needs a new peer format. |
+| Omit those creates from the cost of a mixed part. | They would take unreserved memory if a delete were applied before them. |
+| Refuse them without the log. | A repeat must get its saved result, and a record may have been created and deleted since. |
