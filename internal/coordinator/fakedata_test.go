@@ -45,6 +45,8 @@ type fakeCall struct {
 // fakeData is the content of a cluster whose replicas are always identical, with
 // the faults that a test has injected.
 type fakeData struct {
+	// stepError, if not nil, refuses each step of a job.
+	stepError *apierror.Error
 	// countFacet, if not nil, answers a request for one facet in place of realIndex.
 	countFacet func(*fakeServer, *peerpb.Facet) *peerpb.FacetCounts
 
@@ -286,6 +288,10 @@ func (s *fakeServer) StepPurge(ctx context.Context, message *peerpb.StepPurgeReq
 		s.data.peakPurgeStepCount = max(s.data.peakPurgeStepCount, activeCount)
 		var shard *fakeShard
 		if shard, response.Refusal = s.checkShardRange(message.Range); response.Refusal != nil {
+			return
+		}
+		if s.data.stepError != nil {
+			response.Refusal = &peerpb.Refusal{Range: message.Range, Error: s.data.stepError.ToProto()}
 			return
 		}
 		progress, stepCount := shard.purges[message.PurgeId], 0

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -149,6 +150,27 @@ func TestWaitingUpdatesBlockNoPurge(t *testing.T) {
 		canceled, err := f.CancelUpdate(t.Context(), &lagboundv1.CancelUpdateRequest{UpdateId: "1"})
 		require.NoError(t, err, "the job that finished last is kept, although its ID is the lowest")
 		require.Equal(t, lagboundv1.PurgeState_PURGE_STATE_CANCELED, canceled.State)
+	})
+}
+
+// R643.
+func TestReportNamesAnUpdateThatWaitsForSpace(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		listWarnings := func(stepError *apierror.Error) []string {
+			f.change(func(data *fakeData) { data.stepError = stepError })
+			time.Sleep(5 * time.Second)
+			report := &peerpb.NodeReport{}
+			f.CompleteReport(report)
+			return purge.ListWarnings(f.metadata.state.Load(), nodeReports{1: report})
+		}
+		shortage := apierror.New(apierror.CapacityExceeded, "the disks of shard 1 are full")
+		require.Empty(t, listWarnings(shortage))
+		_, err := f.CreateUpdate(t.Context(), &lagboundv1.CreateUpdateRequest{Filter: newPriceFilter(10), Fields: newPut("", 1).Fields})
+		require.NoError(t, err)
+		require.Equal(t, []string{"update 1 waits for space in 1 of its shards: the disks of shard 1 are full"}, listWarnings(shortage))
+		require.Empty(t, listWarnings(nil))
 	})
 }
 

@@ -71,7 +71,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 	response.HasSourceVersions = hasSourceVersions(reports)
 	addJobStatus(response, table.State.Purges)
 	c.addSchemaStatus(ctx, table.State, response)
-	response.Warnings = append(response.Warnings, purge.ListExpiryWarnings(table.State, reports)...)
+	response.Warnings = append(response.Warnings, purge.ListWarnings(table.State, reports)...)
 	replicaCounts, lacksMajority := map[string]uint32{}, map[uint64]bool{}
 	for i := range table.Shards {
 		shard := describeShard(table, &table.Shards[i], reports)

@@ -24,6 +24,9 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))
 	report.SpareDiskBytes = new(uint64(max(n.disk.GetSpareBytes(diskspace.ClientWrites), 0)))
 	report.RecordBytes = n.store.EstimateLiveBytes(1)
+	if started := n.coordinator.Load(); started != nil {
+		started.CompleteReport(report)
+	}
 	groups := []membership.GroupID{metadata.MetadataGroup}
 	for _, replica := range report.Replicas {
 		groups = append(groups, membership.GroupID(replica.GetShard().GetId()))

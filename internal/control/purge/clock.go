@@ -20,7 +20,7 @@ const maxClockSpreadSeconds = 60
 type nodeReports = map[transport.NodeID]*peerpb.NodeReport
 
 // clusterTime is the only time source of expiry, in Unix seconds. It exists while the clocks of a majority of
-// the nodes agree, so its bounds differ by at most maxClockSpreadSeconds. See journal/expiry-time-source.md.
+// listClockNodes agree, so its bounds differ by at most maxClockSpreadSeconds. See journal/expiry-time-source.md.
 type clusterTime struct {
 	// lower is the latest time that a majority has reached. Values up to it have expired.
 	lower int64
@@ -31,16 +31,30 @@ type clusterTime struct {
 func (m *Manager) readClusterTime(ctx context.Context) (clusterTime, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return computeClusterTime(m.cluster.GetState().Nodes, m.cluster.CollectReports(ctx))
+	return computeClusterTime(m.cluster.GetState(), m.cluster.CollectReports(ctx))
 }
 
-func computeClusterTime(nodes []metadata.Node, reports nodeReports) (clusterTime, error) {
+// listClockNodes omits the nodes that are down and hold no replica, such as spares and replaced nodes.
+func listClockNodes(state *metadata.State, reports nodeReports) []metadata.Node {
+	hasReplica := map[transport.NodeID]bool{}
+	for _, shard := range append([]metadata.Shard{state.Metadata}, state.Shards...) {
+		for _, id := range shard.Members {
+			hasReplica[id] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(state.Nodes), func(node metadata.Node) bool {
+		return reports[node.ID] == nil && !hasReplica[node.ID]
+	})
+}
+
+func computeClusterTime(state *metadata.State, reports nodeReports) (clusterTime, error) {
+	nodes := listClockNodes(state, reports)
 	getTime := func(node metadata.Node) int64 { return reports[node.ID].GetUnixSeconds() }
 	live := slices.DeleteFunc(slices.Clone(nodes), func(node metadata.Node) bool { return reports[node.ID] == nil })
 	majorityCount := len(nodes)/2 + 1
 	if len(live) < majorityCount {
 		return clusterTime{}, apierror.New(apierror.Unavailable,
-			"%d of the %d nodes reported their clocks, expected a majority", len(live), len(nodes))
+			"expiry waits for the clocks of a majority, and %d of the %d nodes reported theirs", len(live), len(nodes))
 	}
 	slices.SortStableFunc(live, func(a, b metadata.Node) int { return cmp.Compare(getTime(a), getTime(b)) })
 	for i, last := range live[majorityCount-1:] {
@@ -59,18 +73,4 @@ func computeClusterTime(nodes []metadata.Node, reports nodeReports) (clusterTime
 
 func formatTime(unixSeconds int64) string {
 	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
-}
-
-// ListExpiryWarnings returns the conditions that stop expiry. Nodes that are down have their own warning.
-func ListExpiryWarnings(state *metadata.State, reports nodeReports) (warnings []string) {
-	if state.Expiry.Suspended {
-		warnings = append(warnings, "scheduled expiry is suspended: it needs an operator's confirmation; "+
-			"run `lagbound expiry set` if the schedule still applies, or else `lagbound expiry clear`")
-	} else if reason := state.Expiry.SuspensionReason; reason != "" {
-		warnings = append(warnings, "scheduled expiry is suspended: "+reason)
-	}
-	if _, err := computeClusterTime(state.Nodes, reports); err != nil && len(reports) > len(state.Nodes)/2 {
-		warnings = append(warnings, apierror.From(err, apierror.Unavailable).Message)
-	}
-	return warnings
 }

@@ -128,13 +128,13 @@ func findExpiryField(schema *record.Schema, name string) (record.Field, error) {
 func (m *Manager) superviseExpiry(ctx context.Context) {
 	for concurrent.WaitForTick(ctx, expiryPollInterval) {
 		state := m.cluster.GetState()
-		if state == nil || !m.cluster.IsLeader() {
+		if state == nil || !m.cluster.IsLeader() ||
+			!isExpiryDue(state, time.Now().Unix()) && !isScheduleAhead(&state.Expiry, time.Now().Unix()) {
+			m.obstacles.setExpiryFailure(nil)
 			continue
 		}
-		if !isExpiryDue(state, time.Now().Unix()) && !isScheduleAhead(&state.Expiry, time.Now().Unix()) {
-			continue
-		}
-		if err := m.startDueExpiry(ctx); err != nil && ctx.Err() == nil {
+		err := m.startDueExpiry(ctx)
+		if m.obstacles.setExpiryFailure(err); err != nil && ctx.Err() == nil {
 			m.logger.Warn("could not start the scheduled purge", "error", err)
 			concurrent.Sleep(ctx, expiryRetryInterval)
 		} else if isScheduleAhead(&m.cluster.GetState().Expiry, time.Now().Unix()) {
@@ -200,14 +200,27 @@ func isExpiryDue(state *metadata.State, unixSeconds int64) bool {
 	return unixSeconds >= state.Expiry.NextRunAt && canStartExpiry(state)
 }
 
-// canStartExpiry postpones a purge until the previous one has ended, the field's
-// index is ready and no restore is in progress.
 func canStartExpiry(state *metadata.State) bool {
-	expiry := &state.Expiry
-	field, _ := state.Schema.FindField(expiry.Field)
-	previous := state.FindPurge(expiry.LastPurgeID)
-	return expiry.Field != "" && !expiry.Suspended && (previous == nil || !isActive(previous)) &&
-		!state.Schema.Building.Contains(field.ID) && state.CheckWritable() == nil
+	return state.Expiry.Field != "" && !state.Expiry.Suspended && findExpiryPostponement(state) == ""
+}
+
+// findExpiryPostponement returns what a due purge must wait for, or "".
+func findExpiryPostponement(state *metadata.State) string {
+	if isPreviousExpiryActive(state) {
+		return fmt.Sprintf("the previous one, purge %d, is still running", state.Expiry.LastPurgeID)
+	}
+	if field, _ := state.Schema.FindField(state.Expiry.Field); state.Schema.Building.Contains(field.ID) {
+		return fmt.Sprintf("the index on %q is still being built", field.Name)
+	}
+	if err := state.CheckWritable(); err != nil {
+		return apierror.From(err, apierror.Unavailable).Message
+	}
+	return ""
+}
+
+func isPreviousExpiryActive(state *metadata.State) bool {
+	previous := state.FindPurge(state.Expiry.LastPurgeID)
+	return previous != nil && isActive(previous)
 }
 
 // startExpiry adds the purge that is due at now, if one is and check permits it.

@@ -55,7 +55,7 @@ type clockCluster struct {
 	values []int64
 }
 
-// newClockCluster has one node for each of unixTimes. The first five are the metadata voters.
+// newClockCluster has one node for each of unixTimes. Each holds a replica, and the first five are the metadata voters.
 func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 	fields := []record.Field{{ID: 0, Name: "expires_at", Type: record.Int64}, {ID: 1, Name: "price", Type: record.Int64}}
 	c := &clockCluster{
@@ -66,6 +66,7 @@ func newClockCluster(unixTimes ...int64) (*Manager, *clockCluster) {
 		id := transport.NodeID(i + 1)
 		c.state.Nodes = append(c.state.Nodes, metadata.Node{ID: id, Name: fmt.Sprint("n", i+1)})
 		c.reports[id] = &peerpb.NodeReport{UnixSeconds: unixTime}
+		c.state.Shards = append(c.state.Shards, metadata.Shard{ID: uint64(id), Members: []transport.NodeID{id}})
 		if i < 5 {
 			c.state.Metadata.Members = append(c.state.Metadata.Members, id)
 		}

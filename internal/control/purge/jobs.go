@@ -65,6 +65,7 @@ type Manager struct {
 	countWithStoreFallback CountFunc
 	// stepFilterBytes has the size maxStepFilterBytes.
 	stepFilterBytes *semaphore.Weighted
+	obstacles       obstacles
 }
 
 // NewManager returns a manager that must be closed.

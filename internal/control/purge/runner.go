@@ -2,6 +2,8 @@ package purge
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +76,29 @@ func (m *Manager) startJob(ctx context.Context, state *metadata.State, job metad
 type progress struct {
 	mutex     sync.Mutex
 	responses map[uint64]*peerpb.StepPurgeResponse
+	// shortages has the error of each shard whose last step lacked memory or disk space.
+	shortages map[uint64]string
+}
+
+// recordRefusal takes the refusal of a step, which may be nil. Other errors than a shortage do not show that it has ended.
+func (p *progress) recordRefusal(keyRange record.Range, refusal *peerpb.Refusal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if refusal == nil {
+		delete(p.shortages, keyRange.First)
+	} else if refusal.GetError().GetCode() == apierror.CapacityExceeded {
+		p.shortages[keyRange.First] = refusal.GetError().GetMessage()
+	}
+}
+
+// describeShortage returns the number of shards that lack space, and the error of the first.
+func (p *progress) describeShortage() (shardCount int, cause string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.shortages) == 0 {
+		return 0, ""
+	}
+	return len(p.shortages), p.shortages[slices.Min(slices.Collect(maps.Keys(p.shortages)))]
 }
 
 func (p *progress) setCounts(keyRange record.Range, response *peerpb.StepPurgeResponse) {
@@ -94,7 +119,8 @@ func (p *progress) sumCounts() (deletedCount, failedCount uint64) {
 // runJob steps every shard until the job has ended there, then records its final
 // state and count. Several nodes may run one job at once. state must list job.
 func (m *Manager) runJob(ctx context.Context, state *metadata.State, job metadata.Purge) (*metadata.State, error) {
-	counts := &progress{responses: map[uint64]*peerpb.StepPurgeResponse{}}
+	counts := &progress{responses: map[uint64]*peerpb.StepPurgeResponse{}, shortages: map[uint64]string{}}
+	defer m.obstacles.addRun(counts, job)()
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { m.recordProgress(reportContext, job, counts) })
@@ -135,6 +161,9 @@ func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, earlierAct
 		// A step may be refused after it has deleted records.
 		if response.GetDeletedCount()+response.GetFailedCount() > 0 {
 			counts.setCounts(keyRange, response)
+		}
+		if err == nil {
+			counts.recordRefusal(keyRange, response.Refusal)
 		}
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
