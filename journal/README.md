@@ -32,6 +32,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Planning a recovery by key range](recovery-by-key-range.md)
 - [Lost nodes and recovered copies](lost-nodes-and-copies.md)
 - [Declared identity: `recover`, `fork` and `--moved-from`](declared-identity.md)
+- [Changes of identity that no operator has asked for](unattended-identity-changes.md)
 - [Independent check of restarts, copies and recovery](identity-check.md)
 - [Keeping expiry from deleting the wrong records](expiry-safety.md)
 - [One time source for expiry](expiry-time-source.md)
@@ -72,6 +73,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 ## Searches and queries
 
 - [Validating index candidates at the coordinator](query-validation.md)
+- [Reads of several steps beside edits](reads-beside-edits.md)
 - [The lag bound on reads](lag-bound.md)
 - [Field indexes](field-indexes.md)
 - [Lists and disjunctions in the index](keyword-lists.md)
@@ -90,6 +92,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Groups](groups.md)
 - [The slow log, traces, and the resident size of the executable](tracing.md)
 - [Terms, scores and the expansion of a query](text-analysis.md)
+- [Words in the text index, and version 2 of the analyzers](words-in-the-text-index.md)
 - [The text index](text-index.md)
 - [Reads and checkpoints of a changing text index](text-concurrency.md)
 - [Text search on a node](text-on-nodes.md)
@@ -136,6 +139,8 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Client retries, hedging and routing](client-retries.md)
 - [One retry state machine, and the retry budget](retry-state-machine.md)
 - [Import, export and the Python client](import.md)
+- [An import equals one import for each row](import-rows-in-order.md)
+- [Defaults of import that could lose data](import-defaults.md)
 - [The structure of the manual](manual.md)
 - [Upserts](upserts.md)
 - [Source versions and delete markers](source-versions.md)
@@ -143,8 +148,10 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Lists and new filters at the interfaces](list-interfaces.md)
 - [Backup and restore](backup.md)
 - [Two backups to one S3 location](backup-exclusion.md)
+- [The whole schema for backup, restore, import and export](whole-schema-for-tools.md)
 - [Change feed](change-feed.md)
 - [Online index changes](schema-changes.md)
+- [How a node learns that its schema is outdated](schema-announcements.md)
 - [Credentials](security.md)
 - [Review of the defaults](defaults.md)
 

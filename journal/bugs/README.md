@@ -557,3 +557,61 @@
 - [W621: Python raised "not applied" after it had applied operations](W621-python-write-hides-applied-operations.md)
 - [W623: a timestamp bound loses its fraction of a microsecond](W623-timestamp-bound-is-truncated.md)
 - [W631: the Go client turned a far-future time into 1970](W631-go-timestamp-overflows-to-1970.md)
+- [B360: the build of the term statistics took an idle node above its memory limit](B360-term-statistics-exceed-memory-limit.md)
+- [B366: a burst of texts that normalization expands exceeded the lag bound](B366-expanding-characters-exceed-lag-bound.md)
+- [H342: accepted synonyms stopped all text searches while a language was built](H342-synonyms-stop-text-search.md)
+- [H367: one text search with costly boost filters blocked the index of every node](H367-costly-text-search-stalls-the-index.md)
+- [H368: typo corrections ran outside every limit, and caused elections](H368-typo-corrections-starve-the-node.md)
+- [H381: with short texts, the cleaner filled the disk and deadlocked](H381-cleaner-of-short-texts-fills-disk.md)
+- [H382: a snapshot with many delete markers filled its recipient's disk](H382-delete-markers-fill-snapshot-recipient.md)
+- [H385: a compaction of delete markers took the whole reserve](H385-marker-compaction-fills-disk.md)
+- [H443: the procedure for a fenced replica left the shards unavailable](H443-retired-directory-loses-its-stamp.md)
+- [H444: a node that joined after the copies broke a rollback of the whole cluster](H444-later-node-breaks-rollback.md)
+- [H448: five seconds of read errors made all nodes set intact data aside](H448-read-errors-retire-all-nodes.md)
+- [H452: the machine of a replaced node took its name back](H452-replaced-machine-takes-name-back.md)
+- [H535: a full `--run-dir` put nodes into a restart loop](H535-full-run-directory-stops-nodes.md)
+- [H601: one node with a slow disk starved the change feed at healthy nodes](H601-slow-replica-starves-the-feed.md)
+- [H602: a hung read of a certificate file stopped all TLS handshakes](H602-hung-certificate-read-stops-handshakes.md)
+- [L301: `import --mode replace` dropped an embedding if an id had two rows in a batch](L301-replace-import-erases-embedding.md)
+- [L440: a drill's damaged copy joined the original cluster](L440-damaged-copy-joins-original.md)
+- [L442: `status` advised `resume` for a node that had proof of its rollback](L442-resume-ignores-proof-of-rollback.md)
+- [L451: a node of a fork joined the original cluster](L451-fork-node-joins-original.md)
+- [L522: `import --resume` of a pipe undid edits if the first row had changed](L522-resumed-pipe-with-another-first-row.md)
+- [L625: import dropped `score` and `version` although `--payload-columns` named them](L625-import-drops-score-and-version.md)
+- [L627: `import --mode replace` erased an embedding whose column was ignored](L627-replace-import-clears-ignored-embedding.md)
+- [L642: `backup --resume` continued an abandoned backup](L642-resume-continues-abandoned-backup.md)
+- [R323: `import --dialect postgres` rejected ordinary arrays](R323-postgres-arrays-rejected.md)
+- [R325: refusals of Parquet columns gave advice that could not work](R325-parquet-advice-cannot-work.md)
+- [R363: synonyms took three quarters of the request memory of a small node](R363-synonyms-take-request-memory.md)
+- [R383: delete markers that had filled a disk never expired](R383-expired-markers-keep-disk-full.md)
+- [R384: after a disk grew, the change feed kept the limit of the old size](R384-grown-disk-keeps-old-retention.md)
+- [R426: decommissioning the node that postponed an upgrade finalized it](R426-decommission-finalizes-upgrade.md)
+- [R534: import rejected three values that have one reading](R534-import-rejects-ordinary-files.md)
+- [R536: a group of 18 synonyms was refused for having more than 32](R536-legal-synonyms-are-refused.md)
+- [R628: import rejected times that have one reading](R628-import-rejects-time-forms.md)
+- [R629: a full node took over 10 s to refuse a batch of creates with lists or text](R629-full-node-refuses-a-batch-slowly.md)
+- [R643: scheduled expiry stopped without a warning while half of the members were down](R643-expiry-stops-without-a-warning.md)
+- [U13: a typo of a rare word form found nothing](U13-typo-misses-rare-word-form.md)
+- [U15: import guessed at lists with two readings](U15-ambiguous-lists.md)
+- [U3: a crash during a snapshot's install lost the history of terms](U3-history-lost-during-install.md)
+- [W302: a list of sizes was one term](W302-comma-separated-sizes-form-one-term.md)
+- [W303: after `l'` and one letter, suggestions were words that no record has](W303-suggestion-inserts-apostrophe.md)
+- [W305: suggestions omitted a word whose stem is frequent](W305-suggestions-omit-word-with-frequent-stem.md)
+- [W306: after a rebuild, a later page used other terms than the first](W306-text-cursor-widens-after-rebuild.md)
+- [W320: with a language, a prefix missed words whose stem is shorter](W320-prefix-misses-stemmed-words.md)
+- [W321: accent folding broke the stemming of four languages](W321-folding-breaks-stemming.md)
+- [W322: an import with source versions depended on the order of its rows](W322-import-source-versions-depend-on-order.md)
+- [W324: a synonym of `t-shirt` missed the records with `tshirt`](W324-synonym-drops-joined-form.md)
+- [W441: lost nodes served again after a reboot and a contact](W441-lost-nodes-confirm-each-other.md)
+- [W466: a hung disk on the first node froze the term statistics of the cluster](W466-hung-disk-freezes-term-statistics.md)
+- [W520: a resumed import skipped a row's source version](W520-resumed-import-skips-source-version.md)
+- [W527: corrections stayed out of date after an edit that keeps the stem](W527-statistics-keep-former-words.md)
+- [W530: import removed an apostrophe from CSV that other programs wrote](W530-csv-import-removes-apostrophe.md)
+- [W533: `25cm` did not find `25㎝`](W533-unit-characters-are-deleted.md)
+- [W624: narrow floats changed in an import, and float64 is rounded twice to float16](W624-float16-values-change.md)
+- [W626: `import --mode replace` ignored `null` for an embedding in another case](W626-replace-import-ignores-null-embedding.md)
+- [W630: import dropped a valid row behind a rejected one with a higher source version](W630-import-counts-displaced-row-as-imported.md)
+- [W640: after `recover`, a lost field returned the encodings of its values](W640-recover-changes-field-values.md)
+- [W641: a copy with `with_existing` succeeded during a restore](W641-feed-copy-during-restore.md)
+- [Japanese and Korean suggestions stopped at two characters](japanese-and-korean-suggestions.md)
+- [A repeated `fork` reported success, or an unknown outcome, wrongly](repeated-fork.md)

@@ -31,7 +31,7 @@ var (
 	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
 	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
 	binaryVariable    = regexp.MustCompile(`LAGBOUND_(PREVIOUS_)?BINARY\w*`)
-	knownIssueLink    = regexp.MustCompile(`\]\(\.\./test/knownbugs/(scripts/[^)]+)\)`)
+	knownIssueLink    = regexp.MustCompile(`\]\(test/knownbugs/(scripts/[^)]+)\)`)
 )
 
 func listScripts(t *testing.T) []string {
@@ -121,7 +121,7 @@ func TestOnlyAReportedViolationIsExpected(t *testing.T) {
 }
 
 func TestKnownIssuesListEveryScript(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+	page, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
 	var listed []string
 	for _, match := range knownIssueLink.FindAllStringSubmatch(string(page), -1) {
