@@ -20,16 +20,17 @@ Two thirds of the words equal their stems, and have no list. Such a *base word* 
 The frequency of a base word is that of its stem minus those of the replacing terms. To find a record with it, a suggestion searches the stem, and excludes the replacing
 terms of the forms that it has seen in the matches so far. No score uses a word term.
 
-`BenchmarkLifecycle` with 200,000 listings, one run each, on an AMD EPYC that other work shared:
+`BenchmarkLifecycle` with 200,000 listings, in three alternating runs on an AMD EPYC that other work shared. The first column is release 0.6.0.
 
 | | version 1 | version 2 |
 |---|---|---|
 | Bytes per listing after the creates | 171 | 217 |
 | Bytes per listing after as many edits | 179 | 231 |
-| µs per create, with its merges | 22.3 | 25.0 |
-| µs per edit, with its merges | 30.1 | 34.0 |
+| µs per create, with its merges | 20.8, 20.4, 19.0 | 29.8, 28.7, 26.6 |
+| µs per edit, with its merges | 28.4, 30.1, 26.1 | 39.1, 39.7, 36.7 |
 
-An index without a language has no word terms. The statistics of one with a language no longer read 50,000 records.
+An index without a language has no word terms. One in a language with more inflections has up to one for each word, which we had no corpus to measure.
+The statistics of one with a language no longer read 50,000 records.
 
 | nDCG@10 | WANDS before | after | SciFact before | after |
 |---|---|---|---|---|

@@ -99,8 +99,8 @@ func applyVowelHarmony(word string) string {
 	return string(letters)
 }
 
-var stemFolder = strings.NewReplacer("á", "a", "â", "a", "à", "a", "ã", "a", "ç", "c", "é", "e", "è", "e", "ê", "e", "ğ", "g",
-	"í", "i", "ï", "i", "ı", "i", "ó", "o", "õ", "o", "ö", "o", "ş", "s", "ü", "u")
+var stemFolder = strings.NewReplacer("á", "a", "â", "a", "à", "a", "ã", "a", "ç", "c", "é", "e", "è", "e", "ê", "e",
+	"ğ", "g", "í", "i", "ï", "i", "ı", "i", "ó", "o", "õ", "o", "ö", "o", "ş", "s", "ü", "u")
 
 // foldStem removes the accents that a restorer or a stemmer has added.
 func foldStem(stem string) string {

@@ -56,7 +56,9 @@ func TestPhrasesOfAGroupFindEachOther(t *testing.T) {
 			spellings = append(spellings, strings.Replace(text, "-", "", 1))
 		}
 		// A compound of three parts has no term.
-		spellings = slices.DeleteFunc(spellings, func(text string) bool { return strings.Contains(text, "-") && !slices.Contains(group, text) })
+		spellings = slices.DeleteFunc(spellings, func(text string) bool {
+			return strings.Contains(text, "-") && !slices.Contains(group, text)
+		})
 		c := newCatalog(t, "en@2", spellings...)
 		c.options = Options{}
 		c.setSynonyms(group)
