@@ -8,4 +8,7 @@
 
 **Fix.** The stamp stays until the node has joined under its next ID. It still matches only a log that has every synced write. The procedure names `resume` for a node that has rebooted meanwhile.
 
-**Test.** `TestRetiredDirectoryReturnsWithItsLocalStamp`. The tester's script also passed before the manual named `resume`, and so without that command.
+**A second cause.** The script then still failed in 2 of 11 runs. Both histories had skipped a random number of terms of the same size, so the returning node led one shard and was fenced in the others.
+Stopping it left that shard with a fenced replica, and no majority. A replica that continues after a waiver now skips at least 2^30 terms instead of 2^20, so only the returning node is fenced.
+
+**Tests.** `TestRetiredDirectoryReturnsWithItsLocalStamp`, and `TestReturningWitnessOfARestoredDiskIsFenced`, which used to accept either node as the fenced one. The tester's script also passed before the manual named `resume`, and so without that command.

@@ -8,4 +8,6 @@
 | After a crash during the command, its repeat with several endpoints ended in `OUTCOME_UNKNOWN`, in 2 of 5 runs. | The client kept the ID of the unfinished fork. The repeat chose another, and a fork has no predecessors. | An unfinished fork has no public ID. |
 | After a fork of two copies, one waited for the omitted node, in 3 of 14 runs. | Its confirmation outlasted the command, and then awaited the new vacancy. | A process that has itself entered the incarnation awaits no vacancy. None of 24 runs waited. |
 
+A repeated `recover` also omitted the names of recovered fields and embeddings, and now lists them. `fork` still does not, because its response has no fields. `status` shows them.
+
 **Tests.** `TestRepeatedForkReportsThatItsOnlyVoterWaits` and `TestUnfinishedForkHasNoPublicID`.

@@ -126,6 +126,8 @@ func TestRecoverDeclaresTheFieldsOfLostSchemaChanges(t *testing.T) {
 	c.putRecords("b", 100)
 	requireReadable()
 	require.Contains(t, output, "recovered_field_4, recovered_field_5")
+	output = requireSuccess(t, buildRecoverArguments(survivor, lost, "--accept-data-loss")...)
+	require.Contains(t, output, "recovered_field_4, recovered_field_5", "the first response may have been lost")
 	requireSuccess(t, "backup", t.TempDir(), "--endpoints", survivor.GRPCAddress)
 	c.replaceDisks(lost...)
 	c.requireHealthy(alteredRecordCount + 100)

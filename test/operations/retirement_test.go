@@ -165,15 +165,11 @@ func TestReturningWitnessOfARestoredDiskIsFenced(t *testing.T) {
 	require.NoError(t, lagging.WaitUntilReady(newContext(t)))
 	c.putRecords("diverged", 100)
 
-	// The log with the lower term loses the election. That is the witness's, unless the
-	// restored node won an election before the restore, for which it skipped a random number of terms.
+	// The log with the lower term loses the election. That must be the witness's, which the manual's procedure assumes.
 	var expectedWarnings []string
 	for shardID := 1; shardID <= 3; shardID++ {
-		fenced := witness
-		if getLastTerm(t, witness, shardID) > getLastTerm(t, lagging, shardID) {
-			fenced = lagging
-		}
-		expectedWarnings = append(expectedWarnings, fmt.Sprintf("the replica of shard %d on %s is fenced", shardID, fenced.Name))
+		require.Greater(t, getLastTerm(t, lagging, shardID), getLastTerm(t, witness, shardID)+1<<29)
+		expectedWarnings = append(expectedWarnings, fmt.Sprintf("the replica of shard %d on %s is fenced", shardID, witness.Name))
 	}
 	require.NoError(t, witness.Start())
 	waitForLog(t, restored, "(?s)is set aside.*msg=started")

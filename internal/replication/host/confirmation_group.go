@@ -114,14 +114,14 @@ func (g *Group) fetchFloorEntries(ctx context.Context) {
 	}
 }
 
-func (g *Group) confirmReplica(floors voteFloors) {
+func (g *Group) confirmReplica(floors voteFloors, isWaived bool) {
 	highest := floors.getHighest()
 	g.logger.Info("peers have confirmed the replica", "vote_floor_index", highest.Index, "vote_floor_term", highest.Term)
 	defer g.host.flushPeers()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.voteFloors = floors
-	g.stepLocked(replica.Confirm{VoteFloor: highest})
+	g.stepLocked(replica.Confirm{VoteFloor: highest, IsWaived: isWaived})
 }
 
 func (g *Group) removeVoteFloor(node transport.NodeID) {
@@ -170,7 +170,8 @@ func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.No
 		for node, reply := range replies {
 			floors[node] = reply.lastEntries[uint64(g.id)]
 		}
-		g.confirmReplica(floors)
+		isSilent := func(node transport.NodeID) bool { _, hasReplied := replies[node]; return !hasReplied }
+		g.confirmReplica(floors, slices.ContainsFunc(witnesses, isSilent))
 	}
 	return isComplete
 }
@@ -214,7 +215,7 @@ func (g *Group) confirmWithMajority(ctx context.Context, round confirmationRound
 			return !slices.Contains(voters, voter) || slices.Contains(reply.unconfirmedGroups, uint64(g.id))
 		})
 		if 2*len(replies) > len(voters) {
-			g.confirmReplica(voteFloors{node: applied})
+			g.confirmReplica(voteFloors{node: applied}, false)
 		}
 		return
 	}

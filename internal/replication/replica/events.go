@@ -184,6 +184,8 @@ type (
 		event
 		// VoteFloor is the last entry that the replica may have acknowledged. No candidate behind it gets a vote.
 		VoteFloor wal.EntryID
+		// IsWaived means that some witness has not answered, so the log may still be outdated.
+		IsWaived bool
 	}
 	// Suspend discards Raft's volatile state and cancels Effects.Apply. Once the
 	// pending writes are durable, the caller may change the log and the state machine.

@@ -15,10 +15,15 @@ import (
 // skipTerms raises the term by a random number from 1 to 2 times skippedTermCount.
 const skippedTermCount = 1 << 20
 
+// waivedTermCount replaces skippedTermCount after a waiver. It exceeds the skips that an outdated log may have forgotten,
+// so that a returning witness leads none of the groups, and is the only node to be fenced.
+const waivedTermCount = 1 << 30
+
 // restoredState protects a group from a log that was restored from a copy, and so
 // may have forgotten a vote or an append.
 type restoredState struct {
-	// isConfirmed and voteFloor are set by Confirm.
+	// isConfirmed, isWaived and voteFloor are set by Confirm.
+	isWaived        bool
 	isConfirmed     bool
 	voteFloor       wal.EntryID
 	hasSkippedTerms bool
@@ -56,7 +61,11 @@ func (r *Replica) skipTerms(m *raftpb.Message) {
 		return
 	}
 	r.restored.hasSkippedTerms = true
-	term := max(r.hardState.Term, m.GetTerm()) + r.chooseTermStep(skippedTermCount)
+	minStep := uint64(skippedTermCount)
+	if r.restored.isWaived {
+		minStep = waivedTermCount
+	}
+	term := max(r.hardState.Term, m.GetTerm()) + r.chooseTermStep(minStep)
 	r.stepResponse(raftpb.MsgAppResp, r.id, term, 0) // Raft adopts the term of any response.
 	r.election.startTick, r.election.term = r.environment.Tick+1, term
 }
@@ -109,6 +118,7 @@ func (r *Replica) ListWitnesses(
 
 func (r *Replica) handleConfirm(e Confirm) {
 	r.restored.isConfirmed, r.restored.voteFloor = true, e.VoteFloor
+	r.restored.isWaived = r.restored.isWaived || e.IsWaived
 	if r.node != nil {
 		r.scheduleFirstCampaign()
 	}

@@ -34,7 +34,7 @@ func repeatLostEmbeddingChanges(
 			continue
 		}
 		schema.LastEmbeddingSerial = max(schema.LastEmbeddingSerial, serial)
-		embedding.Name, embedding.Metric = fmt.Sprint("recovered_embedding_", serial), vector.L2
+		embedding.Name, embedding.Metric = fmt.Sprint(recoveredEmbeddingPrefix, serial), vector.L2
 		for _, exists := schema.FindEmbedding(embedding.Name); exists; _, exists = schema.FindEmbedding(embedding.Name) {
 			embedding.Name += "_"
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -16,6 +17,23 @@ import (
 
 // fieldScanTimeout bounds a read of all of a node's records, if the request has no earlier deadline.
 const fieldScanTimeout = 6 * time.Hour
+
+const recoveredFieldPrefix, recoveredEmbeddingPrefix = "recovered_field_", "recovered_embedding_"
+
+// listRecoveredNames answers the repeat of a recovery, whose first response may have been lost.
+func listRecoveredNames(schema *record.Schema) (fields, embeddings []string) {
+	for _, field := range schema.Fields {
+		if strings.HasPrefix(field.Name, recoveredFieldPrefix) && schema.Dropped.Contains(field.ID) {
+			fields = append(fields, field.Name)
+		}
+	}
+	for _, embedding := range schema.Embeddings {
+		if strings.HasPrefix(embedding.Name, recoveredEmbeddingPrefix) {
+			embeddings = append(embeddings, embedding.Name)
+		}
+	}
+	return fields, embeddings
+}
 
 // collectFieldTypes returns the record.FieldType of each record.FieldID in the survivors' logs and records.
 // The logs were inspected first, so an entry that is applied meanwhile is not missed. It also returns the shards'
@@ -51,7 +69,7 @@ func declareLostFields(schema *record.Schema, types map[uint32]uint32) (names []
 		}
 	}
 	for id := len(schema.Fields); id < fieldCount; id++ {
-		name := fmt.Sprint("recovered_field_", id)
+		name := fmt.Sprint(recoveredFieldPrefix, id)
 		for slices.ContainsFunc(schema.Fields, func(field record.Field) bool { return field.Name == name }) {
 			name += "_"
 		}

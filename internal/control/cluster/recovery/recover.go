@@ -79,7 +79,8 @@ func (c *Recoverer) Recover(ctx context.Context, request *lagboundv1.RecoverRequ
 		len(identity.FindUnfinished(r.listIdentities())) > 0
 	if len(plan.shardIDs)+len(plan.extractions) == 0 && !plan.isMetadataLost && !isResumed {
 		if request.AcceptDataLoss && len(r.lost) > 0 && plan.state.HasFinishedRecovery(r.lost) {
-			return &lagboundv1.RecoverResponse{Recovered: true}, nil
+			fields, embeddings := listRecoveredNames(plan.state.Schema)
+			return &lagboundv1.RecoverResponse{Recovered: true, RecoveredFields: fields, RecoveredEmbeddings: embeddings}, nil
 		}
 		return nil, apierror.New(apierror.InvalidArgument,
 			"every shard and the metadata have a live majority, so there is nothing to recover; "+
