@@ -12,3 +12,6 @@
 Stopping it left that shard with a fenced replica, and no majority. A replica that continues after a waiver now skips at least 2^30 terms instead of 2^20, so only the returning node is fenced.
 
 **Tests.** `TestRetiredDirectoryReturnsWithItsLocalStamp`, and `TestReturningWitnessOfARestoredDiskIsFenced`, which used to accept either node as the fenced one. The tester's script also passed before the manual named `resume`, and so without that command.
+
+**What remains.** After both fixes the script failed in 1 of 176 runs, whose logs were not kept. The returned node had set its data aside again. By reading, the emptied node can join in the
+election before the returning node is fenced, which retires its former ID. The procedure then needs `recover`, which it now names.
