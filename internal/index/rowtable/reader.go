@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/boost"
@@ -22,8 +23,8 @@ const (
 	maxCheapRowNanoseconds, maxCheapFilterValues, costlySliceNanoseconds = 12, 512, 500_000
 	// A scan whose slices have fewer than minBatchedSliceRows tests single rows instead of batches.
 	minBatchedSliceRows = fieldindex.ScanBatchSize / 4
-	// A step that cannot be divided may take as long as this many slices. Otherwise the read uses another plan.
-	maxSlicesPerStep = 64
+	// MaxSlicesPerStep bounds a step that cannot be divided. If it would take longer, the read uses another plan.
+	MaxSlicesPerStep = 64
 	// WalkRowNanoseconds converts the cost of a scan to rows of a walk, which are scattered in memory.
 	WalkRowNanoseconds = 6
 	// LongReadSlice is the slice at which a read becomes long. Unlike a duration, it does not depend on the load.
@@ -52,7 +53,12 @@ type Scope struct {
 	OnLongRead func() error
 	// IsLong makes a read without OnLongRead reserve the scratch memory of long reads from its start.
 	IsLong bool
+	// Progress, if not nil, makes the consecutive reads of one request become long together.
+	Progress *Progress
 }
+
+// Progress sums the slices after the first of each closed Reader, and the duration of the costly ones.
+type Progress struct{ sliceCount, costlyNanoseconds atomic.Int64 }
 
 var rowBuffers = sync.Pool{New: func() any { return new([]uint32) }}
 
@@ -91,6 +97,8 @@ type Reader struct {
 	isCostly       bool
 	// costlyDuration sums the slices of a costly read.
 	costlyDuration time.Duration
+	// progress may be nil.
+	progress *Progress
 }
 
 // RowConsumer receives matching rows under the lock. It may overwrite them.
@@ -124,6 +132,10 @@ func (r *Reader) Close() {
 	if r.skippedRows != nil {
 		r.table.skippedRows.closeSet(r.skippedRows)
 	}
+	if r.progress != nil {
+		r.progress.sliceCount.Add(int64(max(0, r.sliceCount-1)))
+		r.progress.costlyNanoseconds.Add(int64(r.costlyDuration))
+	}
 	r.table.lifetime.RUnlock()
 	r.table.ReleaseScratch(r.scratch)
 	r.releaseRows()
@@ -142,7 +154,7 @@ func (r *Reader) Begin(scope Scope, plan func() error) error {
 		return err
 	}
 	t := r.table
-	r.onLongRead, r.conditionCount = scope.OnLongRead, len(scope.Filter)
+	r.onLongRead, r.progress, r.conditionCount = scope.OnLongRead, scope.Progress, len(scope.Filter)
 	r.isCostly, r.sample, r.profile = scope.hasLargeFilter(), scope.Sample, scope.Profile
 	return r.runShared(func() (err error) {
 		r.rowLimit, r.editPosition, r.rowMoves = t.Columns.GetRowLimit(), t.Edits.position, t.rowMoves
@@ -189,7 +201,7 @@ func (r *Reader) LimitSliceRows(rowCount int) int {
 
 // LimitStepRows lowers rowCount to the rows that a step may test without releasing the lock.
 func (r *Reader) LimitStepRows(rowCount int) int {
-	return min(rowCount, maxSlicesPerStep*r.LimitSliceRows(rowCount))
+	return min(rowCount, MaxSlicesPerStep*r.LimitSliceRows(rowCount))
 }
 
 func (r *Reader) runShared(read func() error) error {
@@ -214,13 +226,21 @@ func (r *Reader) MarkLong() error {
 	return onLongRead()
 }
 
+func (r *Reader) isLong() bool {
+	sliceCount, duration := r.sliceCount, r.costlyDuration
+	if r.progress != nil {
+		sliceCount += int(r.progress.sliceCount.Load())
+		duration += time.Duration(r.progress.costlyNanoseconds.Load())
+	}
+	return sliceCount >= LongReadSlice || duration >= longReadDuration
+}
+
 // RunSlice runs step under the lock, with the matcher up to date.
 func (r *Reader) RunSlice(step func()) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	r.sliceCount++
-	if r.sliceCount >= LongReadSlice || r.costlyDuration >= longReadDuration {
+	if r.sliceCount++; r.isLong() {
 		if err := r.MarkLong(); err != nil {
 			return err
 		}

@@ -32,8 +32,9 @@ type Source struct {
 	RunSlice func(step func()) error
 	// Filter may be nil.
 	Filter RowFilter
-	// MaxRowsPerSlice bounds the rows that a consumer receives in one slice, unless it is 0.
-	MaxRowsPerSlice int
+	// MaxRowsPerSlice bounds the rows that one slice filters, boosts or passes on, and MaxMatchesPerSlice those that a
+	// RowConsumer receives in it. Neither applies if it is 0.
+	MaxRowsPerSlice, MaxMatchesPerSlice int
 }
 
 // RowFilter is a compiled filter, such as a fieldindex.Matcher. Its methods are called under the lock.
@@ -86,11 +87,11 @@ func (r *Reader) planRestrictedCollection(best CollectionPlan) CollectionPlan {
 	return best
 }
 
-// getLeadSample returns the sample that a lead draws by itself. It is 0 for a dense one, whose rows are too many for
-// the slices of VisitSample.
+// getLeadSample returns the sample that a lead draws by itself. It is 0 for a dense one or a costly filter, with
+// which the sample of one part of the component, up to maxPartRows, is too much for a step of VisitSample.
 func (r *Reader) getLeadSample() fieldindex.Sample {
-	const minLeadSample = 3
-	if r.sample < minLeadSample {
+	const minLeadSample, maxPartRows = 3, 1 << 16
+	if rowCount := maxPartRows >> r.sample; r.sample < minLeadSample || r.LimitStepRows(rowCount) < rowCount {
 		return 0
 	}
 	return r.sample
@@ -106,5 +107,15 @@ func (r *Reader) sampleLead(lead RestrictionReader, consume RowConsumer) error {
 // newSource returns the argument with which lead enumerates the reader's matches.
 func (r *Reader) newSource(lead RestrictionReader) Source {
 	r.profile.AddPlan("text postings")
-	return Source{RunSlice: r.RunSlice, Filter: r.Matcher.OmitRestriction(lead), MaxRowsPerSlice: r.maxMatchesPerSlice}
+	source := r.NewSource()
+	source.Filter = r.Matcher.OmitRestriction(lead)
+	return source
+}
+
+// NewSource returns the argument with which a component reads the rows of the scope, in slices that fit their cost.
+func (r *Reader) NewSource() Source {
+	return Source{
+		RunSlice: r.RunSlice, Filter: r.Matcher,
+		MaxRowsPerSlice: r.LimitSliceRows(ScanRowsPerSlice), MaxMatchesPerSlice: r.maxMatchesPerSlice,
+	}
 }

@@ -20,7 +20,7 @@ func (x *Index) EstimateSearchBytes(query textquery.Query) int {
 	const bytesPerEntry, bytesPerSegment = 8, 128
 	segmentCount := int(x.openSegmentCount.Load())
 	return postings.EstimateEvaluatorBytes(query)*int(x.maxSegmentDocuments.Load()) + bytesPerSegment*segmentCount +
-		bytesPerEntry*min(maxPlannedEntries, segmentCount*query.CountTerms()) + matchSampleSize*bitmapBytes
+		bytesPerEntry*min(maxPlannedEntries, segmentCount*query.CountTerms()) + (matchSampleSize+1)*bitmapBytes
 }
 
 // EstimateFilterBytes is EstimateSearchBytes for the methods of a rowtable.RestrictionReader.

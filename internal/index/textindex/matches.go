@@ -73,7 +73,7 @@ func (r *Reader) fillMatchSet(set *matchSet, current plannedSegment) {
 
 // filterRows compacts rows to those that are in scope.
 func (r *Reader) filterRows(source rowtable.Source) []uint32 {
-	r.sliceWork += workPerRow * len(r.rows)
+	r.chargeRows(len(r.rows))
 	if !source.IsFiltered() || len(r.rows) == 0 {
 		return r.rows
 	}
@@ -86,16 +86,17 @@ func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer
 	// The set is not in r.matchSets, which visit changes if it calls FilterRows.
 	var set matchSet
 	defer set.release()
-	nextWord, maxRowCount := 0, cmp.Or(source.MaxRowsPerSlice, postings.MaxDocuments)
+	nextWord, maxConsumedRows := 0, cmp.Or(source.MaxMatchesPerSlice, postings.MaxDocuments)
+	getMaxRowCount := func() int { return min(maxConsumedRows, r.getRemainingRows()) }
 	visitRows := func() {
 		rows := r.filterRows(source)
-		if r.sliceWork += len(rows) * r.index.limits.sliceWork / maxRowCount; len(rows) > 0 {
+		if r.sliceWork += len(rows) * r.index.limits.sliceWork / maxConsumedRows; len(rows) > 0 {
 			visit(rows)
 		}
 	}
 	return r.visitSegments(source, segmentVisitor{
 		visit: func(current plannedSegment) bool {
-			documents, isListed := r.evaluator.ListMatches(current.Segment, current.entries, maxRowCount)
+			documents, isListed := r.evaluator.ListMatches(current.Segment, current.entries, getMaxRowCount())
 			set.release()
 			if nextWord = 0; !isListed {
 				r.fillMatchSet(&set, current)
@@ -109,7 +110,7 @@ func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer
 			if set.words == nil {
 				return true
 			}
-			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, maxRowCount)
+			r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), nextWord, getMaxRowCount())
 			visitRows()
 			if isDone = nextWord == len(set.getBitmap()); isDone {
 				set.release()
@@ -124,23 +125,39 @@ func (r *Reader) VisitMatches(source rowtable.Source, visit rowtable.RowConsumer
 func (r *Reader) CountMatches(source rowtable.Source) (count int, err error) {
 	r.releaseMatchSets()
 	defer r.releaseMatchSets()
-	countSegment := func(current plannedSegment) bool {
-		set := r.findMatches(current)
-		if source.IsFiltered() {
-			r.restrictToScope(set, source)
-		}
-		set.countLiveMatches()
-		return true
-	}
-	err = r.visitSegments(source, segmentVisitor{visit: countSegment, finish: func() { count = r.sumMatchCounts() }})
+	var visited *segment
+	nextWord := 0
+	err = r.visitSegments(source, segmentVisitor{
+		visit: func(current plannedSegment) bool {
+			r.findMatches(current)
+			visited, nextWord = current.segment, 0
+			return true
+		},
+		resume: func() (isDone bool) {
+			set := &r.matchSets[visited.slot]
+			if set.words == nil {
+				return true // addNewCompletions has released it, and the segment will be visited again.
+			}
+			if source.IsFiltered() {
+				if nextWord = r.restrictToScope(set, nextWord, source); nextWord < len(set.getBitmap()) {
+					return false
+				}
+			}
+			set.countLiveMatches()
+			return true
+		},
+		finish: func() { count = r.sumMatchCounts() },
+	})
 	return count, err
 }
 
-func (r *Reader) restrictToScope(set *matchSet, source rowtable.Source) {
-	r.rows = set.segment.AppendLiveRows(r.rows[:0], set.getBitmap())
+// restrictToScope tests the words of set from firstWord on, until the slice is full.
+func (r *Reader) restrictToScope(set *matchSet, firstWord int, source rowtable.Source) (nextWord int) {
+	r.rows, nextWord = set.segment.AppendNextLiveRows(r.rows[:0], set.getBitmap(), firstWord, r.getRemainingRows())
 	if keptRows := r.filterRows(source); len(keptRows) < len(r.rows) {
-		set.segment.RetainRows(set.getBitmap(), keptRows)
+		set.segment.RetainRows(set.getBitmap()[:nextWord], firstWord, keptRows)
 	}
+	return nextWord
 }
 
 // sumMatchCounts omits the segments that were merged since their visit, and the documents that were deleted.

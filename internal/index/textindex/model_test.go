@@ -160,7 +160,7 @@ func (r request) computeFactor(value int64) float64 {
 }
 
 func (r request) getScope(table *testTable) rowtable.Source {
-	scope := rowtable.Source{RunSlice: table.runSlice, MaxRowsPerSlice: 3}
+	scope := rowtable.Source{RunSlice: table.runSlice, MaxRowsPerSlice: 5, MaxMatchesPerSlice: 3}
 	if r.isFiltered {
 		scope.Filter = filterFunc(func(rows []uint32) []uint32 {
 			return slices.DeleteFunc(rows, func(row uint32) bool { return r.isRejected(table.values[row]) })

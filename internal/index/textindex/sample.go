@@ -22,7 +22,8 @@ type sampledSegment struct {
 // matches. It has only the documents that existed at its start, and no row twice.
 func (r *Reader) VisitSample(source rowtable.Source, sample fieldindex.Sample, visit rowtable.RowConsumer) error {
 	var remaining []sampledSegment
-	groupSize := min(max(1, source.MaxRowsPerSlice/(postings.MaxDocuments>>sample+1)), maxSampledSegments,
+	maxRowCount := min(source.MaxRowsPerSlice, source.MaxMatchesPerSlice)
+	groupSize := min(max(1, maxRowCount/(postings.MaxDocuments>>sample+1)), maxSampledSegments,
 		max(1, maxPlannedEntries/max(1, len(r.terms))))
 	for isStarted := false; !isStarted || len(remaining) > 0; isStarted = true {
 		err := source.RunSlice(func() {

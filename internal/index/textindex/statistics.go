@@ -106,7 +106,7 @@ func (c *frequencyCounter) selectDocuments(current *segment) {
 	c.documents = append(c.documents[:0], current.GetLiveBitmap()...)
 	if c.source.IsFiltered() {
 		c.rows = current.AppendLiveRows(c.rows[:0], c.documents)
-		current.RetainRows(c.documents, c.source.Filter.Filter(c.rows))
+		current.RetainRows(c.documents, 0, c.source.Filter.Filter(c.rows))
 	}
 }
 

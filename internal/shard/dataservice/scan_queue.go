@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 // scanQueueTimeout is how long a read waits for a slot before it is refused.
@@ -32,8 +33,8 @@ func newScanQueue(processorCount int) *scanQueue {
 	}
 }
 
-// runRead calls read with a scope that has only OnLongRead or IsLong. A long read that must wait for a slot or for
-// scratch memory is ended and then repeated, so that it holds neither a short slot nor that memory meanwhile.
+// runRead calls read with a scope that has only OnLongRead and Progress, or IsLong. A long read that must wait for a
+// slot or for scratch memory is ended and then repeated, so that it holds neither a short slot nor that memory meanwhile.
 func (q *scanQueue) runRead(ctx context.Context, read func(index.Scope) error) error {
 	err := q.runInSlot(ctx, q.short, "index queries", read)
 	if errors.Is(err, index.ErrRepeatAsLong) {
@@ -62,7 +63,7 @@ func (q *scanQueue) runInSlot(
 	if slots == q.long {
 		return read(index.Scope{IsLong: true})
 	}
-	return read(index.Scope{OnLongRead: sync.OnceValue(func() error {
+	return read(index.Scope{Progress: new(rowtable.Progress), OnLongRead: sync.OnceValue(func() error {
 		if !q.long.TryAcquire(1) {
 			return index.ErrRepeatAsLong
 		}

@@ -55,12 +55,13 @@ func (s *Segment) AppendDocumentRows(rows []uint32, documents []int32) []uint32 
 	return rows[:count]
 }
 
-// RetainRows reduces matches to the documents of keptRows, which is a subsequence of what AppendLiveRows appends.
-func (s *Segment) RetainRows(matches Bitmap, keptRows []uint32) {
+// RetainRows reduces the words of matches from firstWord on to the documents of keptRows, which is a subsequence of
+// their live rows.
+func (s *Segment) RetainRows(matches Bitmap, firstWord int, keptRows []uint32) {
 	keptCount := 0
-	for i, word := range matches {
+	for i := firstWord; i < len(matches); i++ {
 		var keptWord uint64
-		for ; word != 0 && keptCount < len(keptRows); word &= word - 1 {
+		for word := matches[i]; word != 0 && keptCount < len(keptRows); word &= word - 1 {
 			bit := bits.TrailingZeros64(word) % 64
 			isKept := toInt(s.rows[64*i+bit] == keptRows[keptCount])
 			keptWord, keptCount = keptWord|uint64(isKept)<<bit, keptCount+isKept

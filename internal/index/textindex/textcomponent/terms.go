@@ -55,8 +55,7 @@ func (c *Component) BuildStatistics(ctx context.Context, scope rowtable.Scope, r
 	defer table.ReleaseScratch(scratch)
 	budget := memory.NewBudget("scan memory for term statistics", max(scratchBytes, termstats.MinScratchBytes))
 	err = c.readRows(ctx, scope, 0, func(rows *rowtable.Reader) (err error) {
-		source := rowtable.Source{RunSlice: rows.RunSlice, Filter: rows.Matcher}
-		statistics, isExact, err = c.index.BuildStatistics(source, budget, maxBytes)
+		statistics, isExact, err = c.index.BuildStatistics(rows.NewSource(), budget, maxBytes)
 		return err
 	})
 	if err == nil && c.kind.Analyzer.HasStemmer() && !c.kind.Analyzer.HasWordTerms() {
