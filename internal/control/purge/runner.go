@@ -49,7 +49,7 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 			}
 		}
 		for phase, job := range active {
-			if runs[phase] == nil {
+			if runs[phase] == nil && !awaitsEarlierUpdate(state, &job) {
 				runs[phase] = m.startJob(ctx, state, job)
 			}
 		}
