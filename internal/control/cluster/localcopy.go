@@ -35,6 +35,8 @@ type localCopy struct {
 	changed atomic.Pointer[chan struct{}]
 	// requestLearnedAt is when the RequestIDs of current last changed.
 	requestLearnedAt atomic.Pointer[time.Time]
+	// requestTimes is nil before the first state.
+	requestTimes atomic.Pointer[metadata.RequestTimes]
 
 	// mutex serializes changes, and guards the remaining fields.
 	mutex sync.Mutex
@@ -42,6 +44,13 @@ type localCopy struct {
 	// loaded is the state that Open read, until Start delivers it.
 	loaded   *metadata.EncodedState
 	isClosed bool
+}
+
+func (c *localCopy) getRequestTimes() metadata.RequestTimes {
+	if times := c.requestTimes.Load(); times != nil {
+		return *times
+	}
+	return nil
 }
 
 // watch returns a channel that closes at the next change. Call it before
@@ -207,6 +216,7 @@ func (m *Manager) deliverStateLocked(state *metadata.EncodedState) error {
 	}
 	if previous := m.GetState(); previous == nil || !slices.Equal(previous.RequestIDs, state.RequestIDs) {
 		m.localCopy.requestLearnedAt.Store(new(time.Now()))
+		m.localCopy.requestTimes.Store(new(m.localCopy.getRequestTimes().Advance(state.RequestIDs)))
 	}
 	m.localCopy.current.Store(state)
 	close(*m.localCopy.changed.Swap(new(make(chan struct{}))))

@@ -21,11 +21,14 @@ func TestRequestTakesEffectOnceAlsoBeyondTheHistory(t *testing.T) {
 	}
 	abandoned := metadata.WithRequestID(t.Context(), 2, state)
 	require.NoError(t, apply(metadata.WithRequestID(t.Context(), 2, state)))
+	var late context.Context
 	for id := range uint64(metadata.RequestHistoryLength) {
 		require.NoError(t, apply(abandoned))
+		late = metadata.WithRequestID(t.Context(), 2, state)
 		require.NoError(t, apply(metadata.WithRequestID(t.Context(), 3+id, state)))
 	}
 	require.ErrorContains(t, apply(abandoned), "may be outdated")
+	require.ErrorContains(t, apply(late), "may be outdated", "its ID was evicted after it had arrived")
 	require.Equal(t, 1+metadata.RequestHistoryLength, mutationCount)
 	require.Len(t, state.RequestIDs, metadata.RequestHistoryLength)
 }

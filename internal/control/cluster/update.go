@@ -46,6 +46,9 @@ func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
 // returned unchanged. The returned state may include later updates. A new schema
 // version, restore state or request ID is on every responsive node when Update returns.
 func (m *Manager) Update(ctx context.Context, mutate func(*metadata.State) error) (*metadata.State, error) {
+	if err := m.localCopy.getRequestTimes().CheckAttempt(ctx); err != nil {
+		return nil, err
+	}
 	ctx = metadata.DiscardUnorderedHistory(ctx, m.localCopy.requestLearnedAt.Load())
 	searchContext, cancel := context.WithTimeout(ctx, RefreshTimeout)
 	defer cancel()

@@ -132,6 +132,8 @@ func (e *exchange) writeError(err *apierror.Error) {
 	status := cmp.Or(e.errorStatus, statusCodes[err.Code], http.StatusInternalServerError)
 	if err.TooLarge {
 		status = http.StatusRequestEntityTooLarge
+	} else if err.NodeTime != "" {
+		status = http.StatusPreconditionRequired // A proxy would take status 503 for a failure of the node.
 	}
 	e.writer.WriteHeader(status)
 	// Each failure below means that the client is gone or has stopped sending.

@@ -88,8 +88,6 @@ func newRPCRoute[Request any, Response proto.Message](
 		}
 		e.protectConnection()
 		if err := e.class.CheckCallStart(e.request.Header.Values(lagboundv1.CallStartHeader)); err != nil {
-			// A proxy would take status 503 for a failure of the node.
-			e.errorStatus = http.StatusPreconditionRequired
 			return err
 		}
 		response, err := call(e.newCallContext(), request)

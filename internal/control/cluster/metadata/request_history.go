@@ -2,12 +2,15 @@ package metadata
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/callstart"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -78,6 +81,40 @@ func (s *State) HasRequest(ctx context.Context) bool {
 	return hasID && slices.Contains(s.RequestIDs, attempt.id)
 }
 
+// RequestTimes has, for each of State.RequestIDs, the callstart.ReadClock at which this node learned of it.
+type RequestTimes map[uint64]int64
+
+// Advance returns the times of requestIDs, of which this node has just learned those that t lacks.
+func (t RequestTimes) Advance(requestIDs []uint64) RequestTimes {
+	next, now := make(RequestTimes, len(requestIDs)), callstart.ReadClock()
+	for _, id := range requestIDs {
+		learnedAt, isKnown := t[id]
+		if !isKnown {
+			learnedAt = now
+		}
+		next[id] = learnedAt
+	}
+	return next
+}
+
+// CheckAttempt refuses an attempt that began before the oldest request in a full history.
+// Another attempt may have taken effect and been forgotten while this one was on its way to the node.
+func (t RequestTimes) CheckAttempt(ctx context.Context) error {
+	attemptID, count, oldest := GetRequestID(ctx), 0, int64(math.MaxInt64)
+	if _, isRecorded := t[attemptID]; isRecorded || attemptID == 0 {
+		return nil
+	}
+	for id, learnedAt := range t {
+		if (id^attemptID)&purgeRequestBit == 0 {
+			count, oldest = count+1, min(oldest, learnedAt)
+		}
+	}
+	if count < RequestHistoryLength {
+		return nil
+	}
+	return callstart.CheckStartedAfter(ctx, oldest+1, fmt.Sprintf("%d requests may have overtaken this one", count))
+}
+
 // MutateOnce calls mutate and records the request of ctx, unless s has recorded it. A request that
 // changes nothing is recorded too, because a late attempt of it could undo a later request.
 func (s *State) MutateOnce(ctx context.Context, mutate func(*State) error) error {
@@ -97,7 +134,8 @@ func (s *State) MutateOnce(ctx context.Context, mutate func(*State) error) error
 		return mutate(s)
 	case isRecorded(attempt.id):
 		return nil
-	case len(history) == RequestHistoryLength && !slices.ContainsFunc(attempt.knownIDs, isRecorded):
+	case len(history) == RequestHistoryLength &&
+		(slices.Contains(attempt.knownIDs, attempt.id) || !slices.ContainsFunc(attempt.knownIDs, isRecorded)):
 		return apierror.New(apierror.Unavailable,
 			"%d other administrative requests overtook this one, so it may be outdated; send it again", RequestHistoryLength)
 	}
