@@ -54,7 +54,7 @@ These were all the entries that could lose data or answer wrongly, apart from K1
 
 | suspicion | outcome |
 |---|---|
-| An administrative attempt that a proxy holds through 256 later requests applies again. | The clients now date each attempt, and a node refuses one after 315 s (`TestAdministrativeCallHasAStartThatTheNodeChecks`). It would still apply after 256 changes of the schema or the members within that time. A purge is never repeated after an unknown outcome. |
+| An administrative attempt that a proxy holds through 256 later requests applies again. | The clients now date each attempt, and a node refuses one after 315 s (`TestAdministrativeCallHasAStartThatTheNodeChecks`). [A later check](remaining-defaults.md) covers 256 requests within that time. |
 | Import stores a decimal partition as the keyword `0E-8`. | It now rejects those rows (`TestDecimalPartitionInExponentFormIsRejectedAsAKeyword`). |
 | Import stores fastparquet's partition value `a/` as `a`, and DuckDB's one-element list `[10  1]` as two keywords. | No reader can tell the first, which has the directory of `a`. The second [is now rejected](bugs/U15-ambiguous-lists.md). |
 | CON-8 and CON-11 | They were H17 and L14, which are fixed. |

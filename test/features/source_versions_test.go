@@ -309,3 +309,33 @@ func TestDeleteMarkersOfAnIdleShardFreeTheirSpace(t *testing.T) {
 		return byteCount < 1<<20
 	})
 }
+
+func TestPutsThatNameEveryEmbeddingConvergeInAnyOrder(t *testing.T) {
+	t.Parallel()
+	c, random := startCluster(t, localcluster.Config{NodeCount: 1}, 1), rand.New(rand.NewPCG(7, 8))
+	c.requireSuccess("embedding add image --dimensions 2")
+	const rowCount, eventCount = 300, 4
+	var events []*lagboundv1.Operation
+	lastEvents := make([]*lagboundv1.Operation, rowCount)
+	for i := range rowCount * eventCount {
+		event := &lagboundv1.Operation{Id: fmt.Sprint("m", i%rowCount), SourceVersion: new(uint64(i + 1))}
+		if event.Op = lagboundv1.OperationKind_OPERATION_KIND_DELETE; random.IntN(4) > 0 {
+			event.Op, event.Embeddings = lagboundv1.OperationKind_OPERATION_KIND_PUT, map[string]*lagboundv1.Embedding{"image": {}}
+			if event.ClearEmbedding = random.IntN(2) == 0; !event.ClearEmbedding {
+				event.Embedding = []float32{float32(i), 1, 2, 3}
+			}
+			if random.IntN(2) == 0 {
+				event.Embeddings["image"].Values = []float32{float32(i), 1}
+			}
+		}
+		events, lastEvents[i%rowCount] = append(events, event), event
+	}
+	random.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
+	c.write(events)
+	for row, stored := range c.readListings(rowCount) {
+		last := lastEvents[row]
+		require.Equal(t, last.Op == lagboundv1.OperationKind_OPERATION_KIND_DELETE, stored == nil, last.Id)
+		require.Equal(t, last.Embedding, stored.GetEmbedding(), last.Id)
+		require.Equal(t, last.Embeddings["image"].GetValues(), stored.GetEmbeddingValues("image"), last.Id)
+	}
+}
