@@ -57,6 +57,17 @@ func (r *run) setComponents(definitions []component.Definition) error {
 	})
 }
 
+// restartComponent releases the memory of a component, and starts its backfill.
+func (r *run) restartComponent(id component.ID) error {
+	schema, present := r.backfill.schema, r.index.ListComponentIDs()
+	err := r.setComponents(slices.DeleteFunc(slices.Clone(r.builder.config.Index.GetDefinitions(schema)),
+		func(d component.Definition) bool { return d.ID == id || !slices.Contains(present, d.ID) }))
+	if err != nil {
+		return err
+	}
+	return r.indexFields(schema)
+}
+
 // CountVectors returns the number of distinct values of each embedding whose index is complete, by name.
 func (b *Builder) CountVectors() map[string]int {
 	counts := map[string]int{}

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -31,6 +32,10 @@ func (r *run) refreshOutdatedRows() (hasWorked bool, err error) {
 			return true, err
 		}
 		r.index.StartCompaction()
+	}
+	// An exhausted index has no room even for one row. Its node is out of service, so the text index may start over.
+	if slices.ContainsFunc(r.builder.listFeeds(), func(feed *Feed) bool { return feed.GetProgress().IndexFull }) {
+		return true, r.restartComponent(r.backfill.schema.Text.Index.ID)
 	}
 	return false, nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -106,11 +105,5 @@ func (r *run) dropCompleteReplacementIfFull() error {
 		!r.index.GetStats().MustSuspendReplacement(true) {
 		return nil
 	}
-	present := r.index.ListComponentIDs()
-	err := r.setComponents(slices.DeleteFunc(slices.Clone(r.builder.config.Index.GetDefinitions(schema)),
-		func(d component.Definition) bool { return d.ID == replacement.ID || !slices.Contains(present, d.ID) }))
-	if err != nil {
-		return err
-	}
-	return r.indexFields(schema)
+	return r.restartComponent(replacement.ID)
 }

@@ -110,6 +110,22 @@ func TestTextFieldIsDroppedInPlaceOnAFullNode(t *testing.T) {
 	}
 }
 
+func TestDropOfATextFieldRecoversAnExhaustedIndex(t *testing.T) {
+	testtier.RequireIntegration(t)
+	const recordCount = 32_000
+	schema := newSchemaWithNotes(t)
+	node := startTextNode(t, vfs.NewMem(), schema, textBudgetBytes)
+	defer node.close()
+	node.applyInBatches(newGroupedPuts(0, recordCount))
+	require.Eventually(t, func() bool { return node.feeds[0].GetProgress().IndexFull }, waitTimeout, time.Millisecond)
+
+	reduced := dropTextField(*schema, titleField)
+	node.builder.SetSchema(reduced)
+	node.waitUntilIndexed()
+	node.requireExactCountOrRefusal(reduced, recordCount/2)
+	node.requireConsistent()
+}
+
 func TestReplacementThatDoesNotFitBlocksNothing(t *testing.T) {
 	ready := newSchemaWithNotes(t)
 	node := startTextNode(t, vfs.NewMem(), ready, textBudgetBytes)
