@@ -11,3 +11,6 @@
 **Test.** `checkEditsOfCompletions` in `TestReadsKeepRecordsThatAreEditedMeanwhile`, which also has counts and facets, and `TestPrefixFollowsEditsDuringARead`.
 
 The mechanism and its cost are in [reads beside edits](../reads-beside-edits.md).
+
+**The script can fail by chance** on a busy machine. It did so in 4 of 123 runs, always at its first edit, and in 2 of those without the trigger. A bounded request may ask another replica than the
+strong one before it, and that replica had yet to index the record's creation. The project's test waits for the indexes of all replicas.
