@@ -21,8 +21,9 @@ for the next round. A node evaluates a failed operation again when it is repeate
 rounds, and its version 3 has an outcome for each row, the causes of rejections and the round. Rows with an unknown outcome repeat their round whole,
 because a key identifies an operation by its index among those on its id.
 
-A merge of `--payload-columns` is conditional on the version that it read, so it shares no round with another row of its id. An unconditional successor would be faster,
-but a node may apply the rows of an id in several log entries, and an edit between them would be lost.
+A merge of `--payload-columns` is conditional on the version that it read, so a request holds only one for each id. An unconditional successor would be faster,
+but a node may apply the rows of an id in several log entries, and an edit between them would be lost. Rows without source versions are instead
+[combined into one conditional write](bugs/R660-import-of-repeated-merges-is-slow.md).
 
 ## Test
 
@@ -40,6 +41,6 @@ Three nodes and the importer shared 8 cores of a busy machine. The releases alte
 | 50,000 rows with source versions and Zipf-distributed ids | 0.86 to 1.2 s | 0.87 to 1.01 s |
 | A repeat of 50,000 rows with source versions, which are [compared with their records](import-defaults.md) | 0.75 to 0.95 s | 1.23 to 1.66 s |
 | 20,000 distinct ids with `--payload-columns` | 0.41 to 0.68 s | 0.47 to 0.83 s |
-| 20,000 rows with Zipf-distributed ids and `--payload-columns` | 0.92 to 1.19 s | 16.2 to 19.2 s |
+| 20,000 rows with Zipf-distributed ids and `--payload-columns` | 0.92 to 1.19 s | 16.2 to 19.2 s, before they were combined |
 
 A checkpoint of 0.6.0 is refused if an unfinished batch repeats an id, or if the rows now decode differently.

@@ -14,6 +14,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
@@ -163,19 +164,24 @@ func generateRows(random *rand.Rand, idCount int, versionedShare float64) (rows 
 	return rows
 }
 
-// L301, R91, W322, W630
-func TestImportEqualsOneImportForEachRow(t *testing.T) {
-	testtier.RequireIntegration(t)
+func startPropertyCluster(t *testing.T) (*client.Client, *record.Schema) {
 	schemaPath := filepath.Join(t.TempDir(), "schema.json")
 	require.NoError(t, os.WriteFile(schemaPath, []byte(propertySchema), 0o600))
 	startDev(t, "--nodes", "1", "--schema", schemaPath)
 	connection, err := client.New(client.Config{Endpoints: strings.Split(os.Getenv("LAGBOUND_ENDPOINTS"), ",")})
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { connection.Close() })
 	status, err := connection.Status(t.Context(), &lagboundv1.StatusRequest{})
 	require.NoError(t, err)
 	schema, err := transfer.ParseSchema(status.GetSchema())
 	require.NoError(t, err)
+	return connection, schema
+}
+
+// L301, R91, W322, W630
+func TestImportEqualsOneImportForEachRow(t *testing.T) {
+	testtier.RequireIntegration(t)
+	connection, schema := startPropertyCluster(t)
 
 	modes := []rowformat.ReadOptions{
 		{Mode: rowformat.Upsert}, {Mode: rowformat.Patch}, {Mode: rowformat.Replace},

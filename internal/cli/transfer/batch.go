@@ -157,11 +157,13 @@ func (b *batch) selectRound() (hasUpdate bool) {
 	return hasUpdate
 }
 
-// canShareRound is false for a merge, which depends on the record that the earlier rows leave. It also
-// separates rows with and without a source version, whose unknown outcomes resolveUnknown settles differently.
+// canShareRound is false for a merge that combineMerges cannot take. With source versions, the result of a combined
+// update would not tell which rows were skipped. It also separates rows with and without a source version, whose
+// unknown outcomes resolveUnknown settles differently.
 func canShareRound(earlier, later *update) bool {
-	return earlier.payloadMembers == "" && later.payloadMembers == "" &&
-		(earlier.operation.SourceVersion == nil) == (later.operation.SourceVersion == nil)
+	isVersioned := earlier.operation.SourceVersion != nil
+	canCombine := !isVersioned && !earlier.needsSeparateRounds && !later.needsSeparateRounds
+	return isVersioned == (later.operation.SourceVersion != nil) && (canCombine || !earlier.isMerge() && !later.isMerge())
 }
 
 func (b *batch) countEarlierRows() int64 { return b.end.RowCount - b.rowCount }

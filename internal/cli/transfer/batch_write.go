@@ -36,7 +36,7 @@ const retryDelay = 500 * time.Millisecond
 
 const abandonedCause = "an interrupted run may have imported this row, and another client may have changed its record since"
 
-// update is a valid row.
+// update is a valid row, or the result of combineRows.
 type update struct {
 	operation *lagboundv1.Operation
 	position  int64
@@ -52,7 +52,13 @@ type update struct {
 	// isKeyIndexUnknown says that an earlier run may have applied a merge under a later key. A repeat of a failed
 	// merge would apply it again, so the update has a new, impossible if_version until it reaches an unused key.
 	isKeyIndexUnknown bool
+	// combinedRows is the argument of combineRows, or nil.
+	combinedRows []*update
+	// needsSeparateRounds says that the cluster may reject some rows of a combined update, and accept others.
+	needsSeparateRounds bool
 }
+
+func (u *update) isMerge() bool { return u.payloadMembers != "" }
 
 func (u *update) rejectRow(cause string) { u.outcome, u.rejectionCause = outcomeRejected, cause }
 
@@ -104,7 +110,9 @@ type batchWriter struct {
 // writeRound repeats the write while the cluster makes progress or is merely overloaded, and for w.timeout after that.
 // Each call to Write already backs off as the cluster requests.
 func (w *batchWriter) writeRound(ctx context.Context, b *batch, idempotencyKey string) error {
-	pending, sentAt := slices.Clone(b.updates), b.sentAt
+	updates := combineMerges(slices.DeleteFunc(slices.Clone(b.updates), (*update).hasLeftRound))
+	defer copyOutcomesToRows(updates)
+	pending, sentAt := slices.Clone(updates), b.sentAt
 	for progressTime := time.Now(); ; {
 		pending = slices.DeleteFunc(pending, (*update).hasLeftRound)
 		if len(pending) == 0 && !slices.ContainsFunc(b.updates, (*update).isUnverified) {
@@ -116,7 +124,7 @@ func (w *batchWriter) writeRound(ctx context.Context, b *batch, idempotencyKey s
 		if !slices.ContainsFunc(pending, (*update).isUnknown) {
 			sentAt = readWallClock()
 		}
-		err := mergeStoredPayloads(ctx, w.cluster, pending)
+		err := mergeStoredPayloads(ctx, w.cluster, w.schema, pending)
 		switch {
 		case err != nil:
 		case len(pending) == 0:
@@ -225,6 +233,8 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 		u.outcome = outcomeApplied
 	case reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED_AFTER_FAILURE:
 		u.keyIndex++
+	case u.combinedRows != nil && (code == client.InvalidArgument || code == client.VersionConflict && u.needsSeparateRounds):
+		u.outcome, u.needsSeparateRounds = outcomeRejected, true
 	case u.isKeyIndexUnknown && (code == client.VersionConflict || code == client.NotFound):
 		u.isKeyIndexUnknown = false
 	case code == client.InvalidArgument || code == client.NotFound:

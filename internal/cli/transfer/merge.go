@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // payloadReadCount keeps a read of the largest payloads within a small node's request memory.
@@ -86,14 +87,21 @@ func mergePayload(stored, changes string) (string, error) {
 
 // mergeStoredPayloads merges the payloadMembers of updates into the stored payloads,
 // and makes those operations conditional on the versions that it read.
-func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update) error {
-	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.payloadMembers == "" })
+func mergeStoredPayloads(ctx context.Context, cluster Cluster, schema *record.Schema, updates []*update) error {
+	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return !u.isMerge() })
 	return readRecords(ctx, cluster, updates, false, func(pending *update, stored *lagboundv1.Record) {
 		operation := pending.operation
 		// The cluster skips an outdated row before any other check. Its operation is the same in every attempt.
 		if operation.SourceVersion != nil && operation.GetSourceVersion() <= stored.GetSourceVersion() {
 			operation.Payload, operation.ClearPayload, operation.IfVersion = "", false, new(uint64(minUnusedVersion))
 			return
+		}
+		if pending.combinedRows != nil {
+			// The impossible version shows whether an earlier attempt has applied the rows, and prevents a delayed one.
+			if pending.needsSeparateRounds = !areAllValid(schema, pending.combinedRows, stored); pending.needsSeparateRounds {
+				operation.Payload, operation.ClearPayload, operation.IfVersion = "", false, drawUnusedVersion()
+				return
+			}
 		}
 		payload, err := mergePayload(stored.GetPayload(), pending.payloadMembers)
 		if err != nil {
@@ -102,10 +110,13 @@ func mergeStoredPayloads(ctx context.Context, cluster Cluster, updates []*update
 		}
 		operation.Payload, operation.ClearPayload, operation.IfVersion = payload, payload == "", new(stored.GetVersion())
 		if pending.isKeyIndexUnknown {
-			operation.IfVersion = new(minUnusedVersion + rand.Uint64N(minUnusedVersion))
+			operation.IfVersion = drawUnusedVersion()
 		}
 	})
 }
+
+// drawUnusedVersion returns an if_version that no record has, and that no earlier attempt had.
+func drawUnusedVersion() *uint64 { return new(minUnusedVersion + rand.Uint64N(minUnusedVersion)) }
 
 // readRecords calls visit with each update and its record, which is nil if it is absent.
 func readRecords(
