@@ -25,8 +25,8 @@ type Version int
 const (
 	// Version1 is that of release 0.6.0.
 	Version1 Version = 1
-	// Version2 splits lists of numbers, spells out symbols such as "㎝", removes Arabic and Hebrew vowel marks, restores
-	// accents for the stemmer, and has word terms.
+	// Version2 adds the elements of number lists, spells out symbols such as "㎝", removes Arabic and Hebrew vowel marks,
+	// restores accents for the stemmer, and has word terms.
 	Version2 Version = 2
 )
 

@@ -17,11 +17,11 @@ func newTestAnalyzer(t testing.TB, language string) *Analyzer {
 	return analyzer
 }
 
-// formatTerms marks a Compound with + and a Unigram with *.
+// formatTerms marks a Compound with +, a Unigram with *, a ListElement with , and a DottedElement with /.
 func formatTerms(tokenizer *Tokenizer, text string) string {
 	var terms []string
 	tokenizer.VisitTokens([]byte(text), func(token Token) {
-		terms = append(terms, [...]string{Compound: "+", Unigram: "*"}[token.Kind]+string(token.Term))
+		terms = append(terms, [...]string{Compound: "+", Unigram: "*", ListElement: ",", DottedElement: "/"}[token.Kind]+string(token.Term))
 	})
 	return strings.Join(terms, " ")
 }
@@ -46,7 +46,9 @@ func TestTermsWithoutALanguage(t *testing.T) {
 		{"RTX-4090 10-5 a-b-c", "rtx 4090 +rtx4090 10 5 a b +ab c +bc"},
 		{"size:m nike.air a_b red,blue W32/L34", "size m nike air a b red blue w32 l34"},
 		{"10.5 10,5 10. .5 5'10 1;2 10½", "10.5 10.5 10 5 5 10 1 2 10 1 2"},
-		{"38,39,40 9.5,10,10.5 38.39.40 98,104,110cm 38，39", "38 39 40 9.5 10 10.5 38 39 40 98 104 110cm 38 39"},
+		{"38,39,40 9.5,10,10.5", "38.39.40 ,38 ,39 ,40 9.5.10.10.5 ,9.5 ,10 ,10.5"},
+		{"38.39.40 98,104,110cm 38，39", "38.39.40 /38 /39 /40 98.104.110cm ,98 ,104 ,110cm 38 39"},
+		{"ios-1.2.3-rc", "ios 1.2.3 +ios1.2.3 /1 /2 /3 rc +1.2.3rc"},
 		{"1,299.99 1.299,99 2,499,999 12.500.000 1,5x2,5", "1.299.99 1.299.99 2.499.999 12.500.000 1.5x2.5"},
 		{"25㎝ 80㎡ 5㎏ 30℃ 30°C №5 ⓝⓘⓚⓔ NikeⓇAir ㍉", "25cm 80m2 5kg 30 c 30 c no5 nike nike r air ミリ"},
 		{"كِتَاب كتـــاب أحمد שָׁלוֹם ג׳ינס за\u0301мок", "كتاب كتاب احمد שלום גינס замок"},

@@ -11,7 +11,7 @@ import (
 var groupedNumberPattern = regexp.MustCompile(`^[1-9](\d{0,2}((,\d{3})+\.\d+|(\.\d{3})+,\d+)|(,\d{3})+|(\.\d{3})+|` +
 	`\d{0,2}([.,]\d{2,3})*[.,]0\d\d([.,]\d+)*)$`)
 
-// numberScanner decides which periods and commas between the digits of a segment separate terms.
+// numberScanner decides which periods and commas between the digits of a segment separate the elements of a list.
 type numberScanner struct {
 	// end is the offset behind the last run of digits and separators that was scanned.
 	end    int
@@ -40,4 +40,24 @@ func (s *numberScanner) separatesTerms(segment []byte, offset int) bool {
 func findRun(segment []byte, offset int) (start, end int) {
 	isInRun := func(character rune) bool { return character == '.' || character == ',' || unicode.IsDigit(character) }
 	return len(bytes.TrimRightFunc(segment[:offset], isInRun)), len(segment) - len(bytes.TrimLeftFunc(segment[offset:], isInRun))
+}
+
+func (t *Tokenizer) addListSeparator(offset int, separator rune) {
+	if separator == ',' {
+		t.elementKind = ListElement
+	} else if len(t.listSeparators) == 0 {
+		t.elementKind = DottedElement
+	}
+	t.listSeparators = append(t.listSeparators, offset)
+}
+
+// emitListElements splits word at listSeparators, and clears those.
+func (t *Tokenizer) emitListElements(word []byte) {
+	start := 0
+	for _, end := range t.listSeparators {
+		t.emitToken(word[start:end], t.elementKind)
+		start = end + 1
+	}
+	t.emitToken(word[start:], t.elementKind)
+	t.listSeparators = t.listSeparators[:0]
 }

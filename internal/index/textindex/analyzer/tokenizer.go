@@ -21,6 +21,11 @@ const (
 	Compound
 	// Unigram is one Han character of a longer run. It is indexed so that a query of one character matches.
 	Unigram
+	// ListElement is one number of the preceding Primary token, if that is a list with a comma, such as "38,39,40".
+	ListElement
+	// DottedElement is a ListElement of a list with only periods. Such a list is usually a version, a date or a model
+	// number, so a query for it must not match its numbers in another order.
+	DottedElement
 )
 
 // Token is one occurrence of a term. Its slices are read-only, and valid only during the call that receives it.
@@ -40,6 +45,9 @@ type Tokenizer struct {
 	previous       []byte
 	isConnected    bool
 	word, compound []byte
+	// listSeparators has the offsets in word of the periods between the elements of a list, whose kind is elementKind.
+	listSeparators []int
+	elementKind    TokenKind
 	stem           [MaxTermBytes]byte
 }
 
@@ -160,8 +168,10 @@ func (t *Tokenizer) splitSegment(segment []byte) {
 		switch {
 		case IsWordCharacter(character):
 			word = utf8.AppendRune(word, character)
-		case (character == '.' || character == ',') && isBetweenDigits(word, rest) &&
-			(t.analyzer.version == Version1 || !numbers.separatesTerms(segment, start)):
+		case (character == '.' || character == ',') && isBetweenDigits(word, rest):
+			if t.analyzer.version >= Version2 && numbers.separatesTerms(segment, start) {
+				t.addListSeparator(len(word), character)
+			}
 			word = append(word, '.')
 		case character == '\'' && len(word) > 0 && !isBetweenDigits(word, rest) && !isElision(word, rest):
 			// The word continues without its apostrophe.
@@ -199,7 +209,8 @@ func (t *Tokenizer) handleSeparator(separator rune) {
 	}
 }
 
-// emitWord emits word unless it is empty, and its compound with the previous word. "10-5" does not become "105".
+// emitWord emits word unless it is empty, its compound with the previous word, and its elements if it is a list.
+// "10-5" does not become "105".
 func (t *Tokenizer) emitWord(word []byte) {
 	if len(word) == 0 {
 		return
@@ -208,6 +219,9 @@ func (t *Tokenizer) emitWord(word []byte) {
 	if t.isConnected && !isBetweenDigits(t.previous, word) {
 		t.compound = append(append(t.compound[:0], t.previous...), word...)
 		t.emitToken(t.compound, Compound)
+	}
+	if len(t.listSeparators) > 0 {
+		t.emitListElements(word)
 	}
 	t.previous, t.isConnected = append(t.previous[:0], word...), false
 }

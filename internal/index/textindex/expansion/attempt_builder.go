@@ -50,6 +50,9 @@ func (b *attemptBuilder) addEquivalents() {
 		for _, equivalent := range word.equivalents {
 			b.addAlternative(i, equivalent, b.weights[i])
 		}
+		if len(word.elements) > 0 {
+			b.addAlternative(i, word.elements, b.weights[i])
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type typedWord struct {
 	// equivalents has the synonyms and compounds that can replace a range of words which includes this one. Each word
 	// of the range lists them, so (louis OR lv) AND (vuitton OR lv) stands for (louis AND vuitton) OR lv.
 	equivalents []phrase
+	// elements has the first numbers of a list such as "38,39,40". Together they can replace it.
+	elements phrase
 }
 
 // ParsedQuery is the analyzed text of a query.
@@ -72,8 +74,12 @@ func splitWords(tokenizer *analyzer.Tokenizer, text string) (words []typedWord) 
 			parts := words[len(words)-2:]
 			parts[0].joinedTerm = string(token.Term)
 			addEquivalent(parts, phrase{parts[0].joinedTerm})
-		case analyzer.Unigram:
-			// The bigrams of the run imply it.
+		case analyzer.ListElement:
+			if list := &words[len(words)-1]; len(list.elements) < textquery.MaxClauses {
+				list.elements = append(list.elements, string(token.Term))
+			}
+		case analyzer.Unigram, analyzer.DottedElement:
+			// The Primary tokens imply it.
 		}
 	})
 	return words

@@ -35,9 +35,9 @@ func TestEqualSynonymsCountOnce(t *testing.T) {
 }
 
 func TestSynonymsOfAnotherAnalyzerFailNoQuery(t *testing.T) {
-	c := newCatalog(t, "none@2", "sizes", "1 2 3 4 5 6 7 8 9", "w39")
-	c.parser = NewParser(c.parser.analyzer, [][]string{{"sizes", "1,2,3,4,5,6,7,8,9", "\u0640"}, generateWords("w%d", 40)})
-	c.assertMatches("ab", "sizes", "1,2,3,4,5,6,7,8,9")
+	c := newCatalog(t, "none@2", "sizes", "1 2 3 4 5 6 7 8 cm", "w39")
+	c.parser = NewParser(c.parser.analyzer, [][]string{{"sizes", "1 2 3 4 5 6 7 8 ㎝", "\u0640"}, generateWords("w%d", 40)})
+	c.assertMatches("ab", "sizes", "1 2 3 4 5 6 7 8 ㎝")
 	c.assertMatches("c", "w0")
 }
 
