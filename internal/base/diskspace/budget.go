@@ -5,6 +5,10 @@
 // fixed order as the disk fills. The last bytes are held in preallocated files, which no
 // other program can take. A write that fails with ENOSPC deletes one of them and is retried,
 // and the rest of that file returns to the reserve at once.
+//
+// What the file system does counts over what statfs reports. If it refuses a write although it reports
+// space, for a quota or a lack of inodes, only the reserve counts as available. If freed blocks do not
+// become available, files move into the blocks of reserve files instead: see transfer.go.
 package diskspace
 
 import (
@@ -12,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +64,12 @@ const (
 	retentionDivisor = 4
 	// reclaimDuration is how long garbage and retained changes are freed after a refused snapshot.
 	reclaimDuration = 10 * time.Second
+	// A refused write contradicts statfs if that reports more than refusalSlackBytes.
+	refusalSlackBytes = 2 * maxReserveFileBytes
+	// Releases stop once 1/lossDivisor of the reserve would be freed without becoming available.
+	lossDivisor = 16
+	// maxUsageAge is how old a measurement may be when it decides whether a file's space is allocated ahead.
+	maxUsageAge = 10 * time.Millisecond
 	// unlimitedBytes is the size of a file system that does not report its usage.
 	unlimitedBytes = math.MaxInt64 / 2
 )
@@ -69,6 +80,8 @@ type Budget struct {
 	root    string
 	logger  *slog.Logger
 	reserve reserve
+	// isRoot means that this process may use the blocks that the file system keeps for root.
+	isRoot bool
 	// fillMutex keeps two calls of fillReserve from counting on the same free bytes.
 	fillMutex sync.Mutex
 
@@ -81,7 +94,18 @@ type Budget struct {
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
 	isLow          atomic.Bool
-	lastRefusal    atomic.Pointer[time.Time]
+	// isOverstated is set from a refusal that contradicts statfs until fillReserve has preallocated all that any
+	// Class needs.
+	isOverstated atomic.Bool
+	// ext4 keeps rootShareBytes of its free blocks for root. After root has used some, freed blocks refill that share
+	// and do not become available. lostBytes is the most that root has used since the disk last had available
+	// bytes, or the disk's size if that is unknown.
+	rootShareBytes, lostBytes atomic.Int64
+	// replacedFiles holds the names of the results of keepReplacedFile.
+	replacedFiles sync.Map
+	// measuredAt is the time of the last measureUsage, in Unix nanoseconds.
+	measuredAt  atomic.Int64
+	lastRefusal atomic.Pointer[time.Time]
 	// These are the available bytes above the thresholds of IsExhausted and IsCriticalAfter.
 	bytesUntilExhausted, bytesUntilCritical atomic.Int64
 }
@@ -90,6 +114,7 @@ type Budget struct {
 // caller must have locked. It needs no free space.
 func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, root: root, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(root, reserveName)}}
+	b.isRoot = os.Geteuid() == 0
 	b.reserve.adoptFiles()
 	return b
 }
@@ -102,7 +127,11 @@ func (b *Budget) SetCheckpointBytes(byteCount int64) { b.checkpointBytes.Store(b
 func (b *Budget) SetCompactionBytes(byteCount int64) { b.compactionBytes.Store(byteCount) }
 
 // usage counts the reserve files as available, and maintenanceBytes, which the setters keep, as used.
-type usage struct{ totalBytes, availableBytes, maintenanceBytes int64 }
+type usage struct {
+	totalBytes, availableBytes, maintenanceBytes int64
+	// reportedBytes are available to this user according to statfs, and freeBytes to root.
+	reportedBytes, freeBytes int64
+}
 
 func (u usage) getMinimumBytes(class Class) int64 {
 	if class == Maintenance {
@@ -123,16 +152,37 @@ func (b *Budget) getHeldTarget(current usage) int64 {
 
 // measureUsage also updates the results of the methods that make no system call.
 func (b *Budget) measureUsage() usage {
-	current := usage{unlimitedBytes, unlimitedBytes, b.checkpointBytes.Load() + b.compactionBytes.Load()}
-	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
-		current.totalBytes = int64(reported.TotalBytes)
-		current.availableBytes = int64(reported.AvailBytes) + b.reserve.heldBytes.Load() - current.maintenanceBytes
+	current := usage{
+		totalBytes: unlimitedBytes, availableBytes: unlimitedBytes, reportedBytes: unlimitedBytes,
+		maintenanceBytes: b.checkpointBytes.Load() + b.compactionBytes.Load(),
 	}
+	if reported, err := b.fs.GetDiskUsage(b.root); err == nil {
+		current.totalBytes, current.reportedBytes = int64(reported.TotalBytes), int64(reported.AvailBytes)
+		current.freeBytes = int64(reported.TotalBytes - reported.UsedBytes)
+		current.availableBytes = b.reserve.heldBytes.Load() - current.maintenanceBytes
+		if !b.isOverstated.Load() {
+			current.availableBytes += current.reportedBytes
+		}
+	}
+	if b.waiterCount.Load() > 0 {
+		current.availableBytes = min(current.availableBytes, -current.maintenanceBytes)
+	}
+	if current.reportedBytes > 0 {
+		b.rootShareBytes.Store(current.freeBytes - current.reportedBytes)
+		b.lostBytes.Store(0)
+	} else if missingBytes := b.rootShareBytes.Load() - current.freeBytes; missingBytes > 0 {
+		b.raiseLostBytes(missingBytes)
+	}
+	b.measuredAt.Store(time.Now().UnixNano())
 	b.isLow.Store(current.availableBytes <= current.getMinimumBytes(Snapshots))
 	target := b.getReserveTarget(current)
-	b.bytesUntilExhausted.Store(current.availableBytes - target/2)
+	keptBytes := target / 2
+	if b.losesFreedSpace() {
+		keptBytes /= 2 // Neither checkpoints nor the cleaner run.
+	}
+	b.bytesUntilExhausted.Store(current.availableBytes - keptBytes)
 	b.bytesUntilCritical.Store(current.availableBytes - target/criticalDivisor)
-	if current.availableBytes >= target/2 {
+	if current.availableBytes >= keptBytes {
 		if b.exhaustedSince.Swap(nil) != nil {
 			b.logger.Info("the disk has space for Raft entries again", "available_bytes", current.availableBytes)
 		}
@@ -145,6 +195,9 @@ func (b *Budget) measureUsage() usage {
 // GetSpareBytes returns how much more class may write. It is negative if class must free space.
 func (b *Budget) GetSpareBytes(class Class) int64 {
 	current := b.measureUsage()
+	if class == Maintenance && b.losesFreedSpace() {
+		return 0
+	}
 	return current.availableBytes - current.getMinimumBytes(class)
 }
 
@@ -152,6 +205,9 @@ func (b *Budget) GetSpareBytes(class Class) int64 {
 // reserve for Raft entries, before IsExhausted is true.
 func (b *Budget) GetSurplusBytes() int64 {
 	current := b.measureUsage()
+	if b.losesFreedSpace() {
+		return 0
+	}
 	return current.availableBytes - b.getReserveTarget(current)*3/4
 }
 
@@ -235,7 +291,8 @@ func (b *Budget) MaintainReserve(ctx context.Context, getUsedBytes func() int64)
 // adjustReserve creates or deletes reserve files. A lack of space is not an error.
 func (b *Budget) adjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
-	for b.reserve.heldBytes.Load() > b.getHeldTarget(b.measureUsage())+maxReserveFileBytes {
+	for !b.isOverstated.Load() && !b.losesFreedSpace() &&
+		b.reserve.heldBytes.Load() > b.getHeldTarget(b.measureUsage())+maxReserveFileBytes {
 		b.reserve.releaseFile()
 	}
 	return b.fillReserve()
@@ -250,21 +307,65 @@ func (b *Budget) fillReserve() error {
 		current, heldBytes := b.measureUsage(), b.reserve.heldBytes.Load()
 		target := b.getHeldTarget(current)
 		fileBytes := chooseFileBytes(target)
-		byteCount := min(fileBytes, current.availableBytes+current.maintenanceBytes-heldBytes) &^ (blockBytes - 1)
+		if b.isOverstated.Load() {
+			target = current.getMinimumBytes(SurplusMemberLog) + current.maintenanceBytes
+		}
+		byteCount := min(fileBytes, current.reportedBytes) &^ (blockBytes - 1)
 		if heldBytes+fileBytes > target || byteCount <= 0 {
+			if b.isOverstated.CompareAndSwap(true, false) {
+				b.logger.Info("the disk has the space that it reports again")
+			}
 			return nil
 		}
 		if err := b.reserve.addFile(byteCount); safefile.IsOutOfSpace(err) {
+			b.recordRefusal(err)
 			return nil
 		} else if err != nil {
+			// Without preallocation, nothing could show that a shortage has ended.
+			b.isOverstated.Store(false)
 			return fmt.Errorf("preallocate a file in %s: %w", b.reserve.directory, err)
 		}
 	}
 }
 
+// recordRefusal follows an operation that has failed for lack of space, and returns the usage.
+func (b *Budget) recordRefusal(err error) usage {
+	current := b.measureUsage()
+	if current.reportedBytes > refusalSlackBytes && current.totalBytes != unlimitedBytes && b.isOverstated.CompareAndSwap(false, true) {
+		b.logger.Warn("the disk refuses writes although it reports space, so it counts as full; check its inodes and quotas",
+			"reported_bytes", current.reportedBytes, "error", err)
+		return b.measureUsage()
+	}
+	return current
+}
+
+// recordLoss compares the usage before the release of a reserve file with that at the next refusal. After a start on
+// a full disk, only that shows that root has used its share.
+func (b *Budget) recordLoss(before, after usage) {
+	if b.rootShareBytes.Load() == 0 && after.reportedBytes == 0 && after.freeBytes-before.freeBytes >= minReserveFileBytes/2 {
+		b.raiseLostBytes(after.totalBytes)
+	}
+}
+
+func (b *Budget) raiseLostBytes(byteCount int64) {
+	if b.isRoot {
+		return
+	}
+	didLose := b.losesFreedSpace()
+	if b.lostBytes.Store(max(byteCount, b.lostBytes.Load())); !didLose && b.losesFreedSpace() {
+		b.logger.Warn("space that the node frees goes to the file system's share for root, so the node only spends its reserve")
+	}
+}
+
+// losesFreedSpace reports whether nothing is gained by freeing blocks. It makes no system call.
+func (b *Budget) losesFreedSpace() bool {
+	lostBytes := b.lostBytes.Load()
+	return lostBytes > 0 && lostBytes >= b.reserve.heldBytes.Load()/lossDivisor
+}
+
 // keepFreedSpace follows an operation that may have freed space, before another program takes it.
 func (b *Budget) keepFreedSpace() {
-	if b.IsLow() {
+	if b.IsLow() || b.isOverstated.Load() {
 		_ = b.fillReserve() // MaintainReserve reports the error.
 	}
 }

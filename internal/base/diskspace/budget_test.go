@@ -3,6 +3,7 @@ package diskspace
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -26,8 +27,10 @@ const (
 // limitedFS charges writes and preallocations to freeBytes, and refunds the latter on removal.
 type limitedFS struct {
 	vfs.FS
-	totalBytes   uint64
-	freeBytes    atomic.Int64
+	totalBytes uint64
+	freeBytes  atomic.Int64
+	// hiddenBytes are reported as available, as under a quota.
+	hiddenBytes  int64
 	preallocated sync.Map
 }
 
@@ -38,7 +41,7 @@ type limitedFile struct {
 }
 
 func (l *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: l.totalBytes, AvailBytes: uint64(l.freeBytes.Load())}, nil
+	return vfs.DiskUsage{TotalBytes: l.totalBytes, AvailBytes: uint64(l.freeBytes.Load() + l.hiddenBytes)}, nil
 }
 
 func (l *limitedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
@@ -278,4 +281,45 @@ func TestProgramThatTakesEveryFreedByteGetsNoneOfTheReserve(t *testing.T) {
 	require.EqualValues(t, minReserveBytes-writeCount*blockBytes+mebibyte/2, budget.GetSpareBytes(Maintenance))
 	restarted := Open(disk, "", slog.New(slog.DiscardHandler))
 	require.Equal(t, budget.GetSpareBytes(Maintenance), restarted.GetSpareBytes(Maintenance))
+}
+
+// H386
+func TestRefusedWriteCountsOverTheReportedSpace(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	disk.freeBytes.Store(0)
+	disk.hiddenBytes = 900 * mebibyte
+	_, err := openTestFile(t, budget.NewFailingFS()).Write(make([]byte, mebibyte))
+	require.NoError(t, err)
+	require.EqualValues(t, minReserveBytes-101*mebibyte, budget.GetSpareBytes(ClientWrites))
+	require.True(t, budget.IsLow())
+
+	disk.freeBytes.Add(100 * mebibyte)
+	require.NoError(t, budget.adjustReserve(0))
+	require.EqualValues(t, minReserveBytes-mebibyte, budget.GetSpareBytes(ClientWrites), "what could be preallocated counts")
+
+	disk.freeBytes.Add(disk.hiddenBytes - 100*mebibyte)
+	disk.hiddenBytes = 0
+	for range 2 {
+		require.NoError(t, budget.adjustReserve(0))
+	}
+	require.EqualValues(t, minReserveBytes+799*mebibyte, budget.GetSpareBytes(ClientWrites))
+	require.LessOrEqual(t, budget.reserve.heldBytes.Load(), int64(minReserveBytes+maxReserveFileBytes))
+}
+
+// sparseFS accepts preallocations without effect.
+type sparseFS struct{ vfs.FS }
+
+type sparseFile struct{ vfs.File }
+
+func (sparseFile) Preallocate(_, _ int64) error { return nil }
+
+func (s sparseFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.OpenReadWrite(path, category)
+	return sparseFile{file}, err
+}
+
+func TestPreallocationWithoutBlocksDoesNotCount(t *testing.T) {
+	budget := Open(sparseFS{vfs.Default}, t.TempDir(), slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, budget.adjustReserve(0), errors.ErrUnsupported)
+	require.Zero(t, budget.reserve.heldBytes.Load())
 }

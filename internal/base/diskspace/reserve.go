@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,8 +81,12 @@ func (r *reserve) allocateFile(name string, byteCount int64) error {
 	if err != nil {
 		return err
 	}
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		// A crash has interrupted a transfer into it.
+		return errors.Join(file.Close(), r.fs.Remove(path))
+	}
 	failpoint.Reach("reserve/before-preallocate")
-	if err := errors.Join(file.Preallocate(0, byteCount), file.Close()); err != nil {
+	if err := errors.Join(preallocateFile(file, byteCount), file.Close()); err != nil {
 		return errors.Join(err, r.fs.Remove(path))
 	}
 	r.mutex.Lock()
@@ -92,6 +97,55 @@ func (r *reserve) allocateFile(name string, byteCount int64) error {
 	r.files = slices.Insert(r.files, index, reserveFile{path, byteCount})
 	r.heldBytes.Add(byteCount)
 	return nil
+}
+
+// hasBlocks reports whether byteCount are allocated to file, and whether its file system tells.
+func hasBlocks(file vfs.File, byteCount int64) (isAllocated, isKnown bool) {
+	const statBlockBytes = 512
+	if info, err := file.Stat(); err == nil {
+		if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus {
+			return status.Blocks*statBlockBytes >= byteCount, true
+		}
+	}
+	return false, false
+}
+
+// preallocateFile checks the result, because some file systems accept the call and allocate nothing. It skips the
+// call for a file that has its blocks, because a full XFS may refuse it.
+func preallocateFile(file vfs.File, byteCount int64) error {
+	if isAllocated, _ := hasBlocks(file, byteCount); isAllocated {
+		return nil
+	}
+	if err := file.Preallocate(0, byteCount); err != nil {
+		return err
+	}
+	if isAllocated, isKnown := hasBlocks(file, byteCount); isKnown && !isAllocated {
+		return fmt.Errorf("the file has fewer than the %d bytes that were preallocated: %w", byteCount, errors.ErrUnsupported)
+	}
+	return nil
+}
+
+// getLargestBytes returns the size of the largest file, or 0.
+func (r *reserve) getLargestBytes() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.files) == 0 {
+		return 0
+	}
+	return r.files[len(r.files)-1].byteCount
+}
+
+// takeFile removes the largest file from the reserve if it has byteCount, and leaves it to the caller.
+func (r *reserve) takeFile(byteCount int64) (path string, exists bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	last := len(r.files) - 1
+	if last < 0 || r.files[last].byteCount < byteCount {
+		return "", false
+	}
+	r.heldBytes.Add(-r.files[last].byteCount)
+	path, r.files = r.files[last].path, r.files[:last]
+	return path, true
 }
 
 // releaseFile deletes the smallest file, and returns false if there is none.

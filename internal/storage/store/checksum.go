@@ -1,10 +1,16 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"io"
+	"slices"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/datalog"
 )
 
 // RecordVisitor receives a record with all its parts, which is valid until it returns.
@@ -48,5 +54,27 @@ func (s *Snapshot) writeChecksumMessages(stream *messageWriter, visit RecordVisi
 	if err != nil {
 		return err
 	}
+	// The changes are read only for their checksums, since Encode would fail on them.
+	if err := s.WithView(func(view *View) error { return s.encodeChanges(view, &messageWriter{writer: io.Discard}) }); err != nil {
+		return err
+	}
 	return s.encodeResults(stream)
+}
+
+// VerifySegments checks every frame of the log. The cleaner reads garbage too, and damage there fails the store.
+func (s *Store) VerifySegments(ctx context.Context) error {
+	var yielder concurrent.Yielder
+	for _, segment := range s.log.ListSegments() {
+		err := s.log.ScanFrames(segment, 0, func(*datalog.Frame) error {
+			yielder.YieldAtLowestPriority()
+			return cmp.Or(ctx.Err(), s.ctx.Err())
+		})
+		// The cleaner may have removed the file meanwhile.
+		if err != nil && slices.ContainsFunc(s.log.ListSegments(), func(listed datalog.Segment) bool {
+			return listed.Number == segment.Number && !listed.IsRetired()
+		}) {
+			return s.checkError(err)
+		}
+	}
+	return nil
 }

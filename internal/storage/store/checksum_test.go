@@ -60,3 +60,21 @@ func TestChecksumComparesDeleteMarkers(t *testing.T) {
 	require.Equal(t, computeChecksum(1), computeChecksum(1))
 	require.NotEqual(t, computeChecksum(1), computeChecksum(2))
 }
+
+// H600
+func TestVerifySegmentsFindsDamageOutsideLiveRecords(t *testing.T) {
+	config := newTestConfig(t, vfs.NewMem())
+	config.SegmentBytes, config.OnFailure = 1<<20, func(error) {}
+	opened, err := Open(config)
+	require.NoError(t, err)
+	defer opened.Close()
+	commitRecord(t, opened, 1, make([]byte, 100))
+	commitRecord(t, opened, 1, make([]byte, 8))
+	require.NoError(t, opened.VerifySegments(t.Context()))
+	file, err := config.FS.OpenReadWrite(opened.getPath("log/0000000001.segment"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{0xa5}, 80)
+	require.NoError(t, err)
+	require.ErrorIs(t, opened.VerifySegments(t.Context()), ErrCorrupt)
+}
