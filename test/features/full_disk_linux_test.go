@@ -208,7 +208,8 @@ func TestRemediesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 				return len(files) >= 48
 			})
 			fillDisk := func() {
-				for os.WriteFile(filepath.Join(c.mountPoint, "other", fmt.Sprint(rand.Uint64())), make([]byte, test.fileBytes), 0o600) == nil {
+				for err := error(nil); err == nil; {
+					err = os.WriteFile(filepath.Join(c.mountPoint, "other", fmt.Sprint(rand.Uint64())), make([]byte, test.fileBytes), 0o600)
 				}
 			}
 			fillDisk()

@@ -104,7 +104,7 @@ func (f *budgetFS) keepReplacedFile(temporaryName, name string) bool {
 	if !f.isEssential || temporaryName != name+temporarySuffix {
 		return false
 	}
-	replaced, err := f.FS.Open(name)
+	replaced, err := f.Open(name)
 	if err != nil {
 		return false
 	}

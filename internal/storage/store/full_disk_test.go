@@ -41,9 +41,7 @@ type smallDisk struct {
 
 func (d *smallDisk) measureTree(name string) (byteCount int64) {
 	info, err := d.memory.Stat(name)
-	if err != nil {
-		return 0
-	} else if d.isLinked.Load() && strings.Count(path.Base(name), ".") > 1 && strings.Contains(name, resultsSuffix) {
+	if err != nil || d.isLinked.Load() && strings.Count(path.Base(name), ".") > 1 && strings.Contains(name, resultsSuffix) {
 		return 0
 	} else if !info.IsDir() {
 		return info.Size()
