@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -178,7 +179,7 @@ func (d *fakeData) stageSnapshot(id uint64, applied membership.AppliedState, str
 
 func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
 	if report := d.frozenReport.Load(); report != nil {
-		return report, nil
+		return proto.CloneOf(report), nil // The caller owns the report.
 	}
 	report := &peerpb.NodeReport{
 		BuildVersion: d.buildVersion, RecordCapacity: fakeRecordCapacity,
