@@ -8,7 +8,8 @@ Its rows have the source versions of their records, so the cluster skipped them,
 `verifySkipped` now reads the record of each skipped row, and rejects the row if the source versions are equal and the values differ. It compares stored encodings,
 so a rounded point or float16 is no difference. `TestEditedRowWithTheStoredSourceVersionIsRejected` shows it.
 
-The cost is a read for each skipped row. A repeat of old rows also exits with 1 if a write without a source version has since changed a value that they set.
+The cost is a read for each skipped row. A repeat of old rows also exits with 1 if a write without a source version has since changed a value that they set,
+[but it does not stop there](bugs/R661-repeated-snapshot-stops-at-unchanged-rows.md).
 An edited row whose record has a higher source version is still skipped, because it equals a late event.
 
 ## `null` from pandas, and a next job with the same rows (no reader can tell)

@@ -233,6 +233,34 @@ func TestImportEqualsOneImportForEachRow(t *testing.T) {
 	}
 }
 
+// R661
+func TestRepeatedSnapshotContinuesAfterWritesOfOtherPrograms(t *testing.T) {
+	testtier.RequireIntegration(t)
+	startPropertyCluster(t)
+	const header = "id,source_version,price,embedding,embeddings.image\n"
+	importRows := func(rows, flags string) commandResult {
+		return runCommand(header+rows, strings.Fields("import - --format csv --max-errors 1 "+flags)...)
+	}
+	const rows = "a,1,5,,\nb,1,5,,\n"
+	require.Zero(t, importRows(rows, "").status)
+	requireSuccess(t, "patch a --embedding 1")
+	requireSuccess(t, "patch b --named-embedding image=1")
+	for _, flags := range []string{"", "--mode replace", "--mode replace --clear-embeddings"} {
+		result := importRows(rows, flags)
+		require.Zero(t, result.status, result.stderr)
+		require.Contains(t, result.stdout, "2 of the imported rows changed nothing")
+	}
+	result := importRows("a,1,5,[2],\nb,1,5,,[2]\n", "")
+	require.Equal(t, 2, strings.Count(result.stderr, "and other values"), result.stderr)
+
+	requireSuccess(t, "patch a --field price=6")
+	requireSuccess(t, "patch b --field price=6")
+	result = importRows(rows+strings.Repeat("c,1,5,,\n", record.MaxBatchSize)+"last,1,5,,\n", "")
+	require.Equal(t, 1, result.status)
+	require.Equal(t, 2, strings.Count(result.stderr, "and other values"), result.stderr)
+	requireSuccess(t, "get last")
+}
+
 func TestEditedRowWithTheStoredSourceVersionIsRejected(t *testing.T) {
 	testtier.RequireIntegration(t)
 	startDev(t, "--nodes", "1", "--dimensions", "2")

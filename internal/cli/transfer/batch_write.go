@@ -27,6 +27,8 @@ const (
 	// outcomeSkipped says that the cluster had the same or a higher source version.
 	outcomeSkipped  updateOutcome = 's'
 	outcomeRejected updateOutcome = 'r'
+	// outcomeDiffering is the rejection of verifySkipped.
+	outcomeDiffering updateOutcome = 'd'
 	// outcomeAbandoned is the result of RejectUncertain.
 	outcomeAbandoned updateOutcome = 'x'
 )
@@ -63,7 +65,7 @@ func (u *update) isMerge() bool { return u.payloadMembers != "" }
 func (u *update) rejectRow(cause string) { u.outcome, u.rejectionCause = outcomeRejected, cause }
 
 func (u *update) isRejected() bool {
-	return u.outcome == outcomeRejected || u.outcome == outcomeAbandoned
+	return u.outcome == outcomeRejected || u.outcome == outcomeDiffering || u.outcome == outcomeAbandoned
 }
 
 func (u *update) isUnknown() bool { return u.outcome == outcomeUnknown }
@@ -246,12 +248,17 @@ func (u *update) recordResult(result *lagboundv1.OperationResult) error {
 }
 
 // collectRejections moves the updates that were not applied from b.updates to b.rejections,
-// which it sorts. It returns how many of them were abandoned.
-func (b *batch) collectRejections() (abandonedCount int64) {
+// which it sorts. It returns how many of them have outcomeAbandoned and outcomeDiffering.
+func (b *batch) collectRejections() (abandonedCount, differingCount int64) {
 	for _, finished := range b.updates {
 		if finished.outcome == outcomeAbandoned {
 			finished.rejectionCause = abandonedCause
 			abandonedCount++
+		}
+		if finished.outcome == outcomeDiffering {
+			finished.rejectionCause = fmt.Sprintf("the record has this source_version, %d, and other values: "+
+				"to apply the row, raise it, or add --ignore-columns source_version", finished.operation.GetSourceVersion())
+			differingCount++
 		}
 		if finished.isRejected() {
 			b.rejections = append(b.rejections, Rejection{finished.position, finished.rejectionCause})
@@ -259,5 +266,5 @@ func (b *batch) collectRejections() (abandonedCount int64) {
 	}
 	b.updates = slices.DeleteFunc(b.updates, (*update).isRejected)
 	slices.SortFunc(b.rejections, func(a, b Rejection) int { return cmp.Compare(a.Position, b.Position) })
-	return abandonedCount
+	return abandonedCount, differingCount
 }

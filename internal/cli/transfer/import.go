@@ -80,7 +80,8 @@ type importer struct {
 	// unsavedIDs maps the ids of those rows to their batch's end.RowCount.
 	unsavedIDs map[string]int64
 	writer     batchWriter
-	// invalidCount counts the rows that this run has rejected, except by RejectUncertain.
+	// invalidCount counts the rows that this run has rejected, except by RejectUncertain and verifySkipped.
+	// Those may be valid rows whose records another client has changed.
 	invalidCount int64
 	// truncated is the batch whose rejected row may be truncated, or nil. The checkpoint
 	// does not cover it, so that a resumed run can import the whole row.
@@ -285,9 +286,9 @@ func (i *importer) finishBatches(writeContext context.Context, remainingCount in
 			continue
 		}
 		i.inFlight = slices.Delete(i.inFlight, 0, 1)
-		abandonedCount := oldest.collectRejections()
+		abandonedCount, differingCount := oldest.collectRejections()
 		i.state.HasAbandonedRows = i.state.HasAbandonedRows || abandonedCount > 0
-		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount
+		i.invalidCount += int64(len(oldest.rejections)) - abandonedCount - differingCount
 		for _, rejection := range oldest.rejections {
 			i.OnRejection(rejection)
 		}

@@ -3,7 +3,6 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -19,9 +18,18 @@ func verifySkipped(ctx context.Context, cluster Cluster, schema *record.Schema, 
 	updates = slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return !u.isUnverified() })
 	return readRecords(ctx, cluster, updates, true, func(skipped *update, stored *lagboundv1.Record) {
 		skipped.outcome = outcomeSkipped
-		if stored.GetSourceVersion() == skipped.operation.GetSourceVersion() && !matchesRecord(schema, []*update{skipped}, stored) {
-			skipped.rejectRow(fmt.Sprintf("the record has this source_version, %d, and other values: "+
-				"to apply the row, raise it, or add --ignore-columns source_version", stored.SourceVersion))
+		if stored.GetSourceVersion() != skipped.operation.GetSourceVersion() {
+			return
+		}
+		// Another program usually adds an embedding that the source lacks, so that is no sign of an edit.
+		if len(skipped.operation.Embedding) == 0 {
+			stored.Embedding = nil
+		}
+		maps.DeleteFunc(stored.Embeddings, func(name string, _ *lagboundv1.Embedding) bool {
+			return len(skipped.operation.Embeddings[name].GetValues()) == 0
+		})
+		if !matchesRecord(schema, []*update{skipped}, stored) {
+			skipped.outcome = outcomeDiffering
 		}
 	})
 }
