@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
@@ -213,6 +214,41 @@ func (l *slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 	body.source, response.Body = request.Body, http.NoBody
 	_, err := io.ReadAll(body)
 	return response, err
+}
+
+// bufferingProxy reads each request at once, and responds to request n after delays[n].
+type bufferingProxy struct {
+	delays       []time.Duration
+	requestCount int
+}
+
+func (p *bufferingProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil {
+		if _, err := io.ReadAll(request.Body); err != nil {
+			return nil, err
+		}
+	}
+	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil {
+		trace.WroteRequest(httptrace.WroteRequestInfo{})
+	}
+	delay := p.delays[min(p.requestCount, len(p.delays)-1)]
+	if p.requestCount++; !concurrent.Sleep(request.Context(), delay) {
+		return nil, context.Cause(request.Context())
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: request}, nil
+}
+
+// R662, R521
+func TestLateResponseIsAcceptedAndMissingOneIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage := openFakeS3(t, S3Config{RetryTimeout: time.Minute}, nil).(*s3Storage)
+		proxy := &bufferingProxy{delays: []time.Duration{110 * time.Second, time.Hour, 110 * time.Second}}
+		storage.client.Transport = proxy
+		_, err := storage.ReadObject(t.Context(), "object")
+		require.NoError(t, err)
+		require.NoError(t, storage.WriteObject(t.Context(), "object", []byte("data")))
+		require.Equal(t, 3, proxy.requestCount)
+	})
 }
 
 func TestTransferIsLimitedOnlyByItsTimeWithoutProgress(t *testing.T) {

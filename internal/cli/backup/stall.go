@@ -4,8 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http/httptrace"
 	"time"
 )
+
+// minResponseTimeout applies between the end of a request and the start of its response.
+// A proxy may transfer a whole object meanwhile, without any visible progress.
+const minResponseTimeout = 2 * time.Minute
 
 // stallTimer cancels a request that makes no progress, however long it takes in all.
 type stallTimer struct {
@@ -14,12 +19,17 @@ type stallTimer struct {
 	start   time.Time
 }
 
-// startStallTimer returns a context that ends once no reader from watchReader has returned a byte for timeout.
+// startStallTimer returns a context that ends once no reader from watchReader has returned a byte for timeout,
+// or once the response has not begun for minResponseTimeout.
 func startStallTimer(ctx context.Context, timeout time.Duration) (_ context.Context, _ *stallTimer, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the request made no progress for %s", timeout)) })
-	return ctx, &stallTimer{timer: timer, timeout: timeout, start: time.Now()}, func() {
-		timer.Stop()
+	s := &stallTimer{timeout: timeout, start: time.Now()}
+	s.timer = time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the request made no progress for %s or more", timeout)) })
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) {
+		s.timer.Reset(max(timeout, minResponseTimeout) + time.Since(s.start))
+	}}
+	return httptrace.WithClientTrace(ctx, trace), s, func() {
+		s.timer.Stop()
 		cancel(nil)
 	}
 }
