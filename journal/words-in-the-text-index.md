@@ -29,6 +29,10 @@ terms of the forms that it has seen in the matches so far. No score uses a word 
 | µs per create, with its merges | 20.8, 20.4, 19.0 | 29.8, 28.7, 26.6 |
 | µs per edit, with its merges | 28.4, 30.1, 26.1 | 39.1, 39.7, 36.7 |
 
+A profile of the creates is flat: `addWordTerms` takes 6% of the analysis and inversion, and the rest follows the number of postings and of distinct terms in a batch.
+The dictionary's cache held only terms of up to 11 bytes, which many word terms exceed. With 19 bytes, a create took 39.2, 35.0 and 34.1 µs instead of 39.8, 36.3 and 36.1,
+in three pairs of simultaneous runs under more load than above.
+
 An index without a language has no word terms. One in a language with more inflections has up to one for each word, which we had no corpus to measure.
 The statistics of one with a language no longer read 50,000 records.
 

@@ -3,9 +3,9 @@ package termdict
 import "encoding/binary"
 
 const (
-	// The cache takes 512 KiB of the Go heap.
+	// The cache takes 768 KiB of the Go heap. Its keys hold most word terms, which are longer than their stems.
 	idCacheBits        = 15
-	maxCachedTermBytes = 11
+	maxCachedTermBytes = 19
 )
 
 // cacheKey is a term padded with zero bytes, and one more than its length. It is zero for a term that is too long.
@@ -25,6 +25,7 @@ func (c *idCache) locateEntry(term []byte) (entry *cacheEntry, key cacheKey) {
 		key[maxCachedTermBytes] = byte(1 + copy(key[:], term))
 	}
 	const multiplier = 0x9e3779b97f4a7c15
-	hash := (uint64(binary.LittleEndian.Uint32(key[8:]))*multiplier + binary.LittleEndian.Uint64(key[:])) * multiplier
+	order := binary.LittleEndian
+	hash := ((uint64(order.Uint32(key[16:]))*multiplier+order.Uint64(key[8:]))*multiplier + order.Uint64(key[:])) * multiplier
 	return &c[hash>>(64-idCacheBits)], key
 }
