@@ -78,6 +78,9 @@ func (r reports) findCompleteFields(state *metadata.State) (complete record.Fiel
 // findCompleteComponents is findCompleteFields for Schema.BuildingComponents.
 func (r reports) findCompleteComponents(state *metadata.State) []record.ComponentID {
 	return slices.DeleteFunc(slices.Clone(state.Schema.BuildingComponents), func(id record.ComponentID) bool {
+		if r.awaitsSilentNode(state) && id == state.Schema.Text.NextIndex.ID {
+			return true
+		}
 		for _, report := range r {
 			if !hasComponent(report, id) {
 				return true
@@ -87,6 +90,13 @@ func (r reports) findCompleteComponents(state *metadata.State) []record.Componen
 			return hasComponent(report, id) && !report.HasUnsavedComponents
 		})
 	})
+}
+
+// awaitsSilentNode reports whether an upgrade of the text index must wait for a node that has replicas and no report.
+// That node may lack the memory for the new index, and would lose the present one.
+func (r reports) awaitsSilentNode(state *metadata.State) bool {
+	return textschema.IsUpgrading(state.Schema) &&
+		slices.ContainsFunc(listNodesWithReplicas(state), func(node metadata.Node) bool { return r[node.ID] == nil })
 }
 
 func hasComponent(report *peerpb.GetProgressResponse, id record.ComponentID) bool {
@@ -165,14 +175,19 @@ func (m *Manager) omitDroppedTextFields(ctx context.Context) {
 }
 
 // checkBuildLimit allows one build at a time, because each estimate counts on the memory that earlier indexes leave.
-// The replacement of a text index does not count while it waits for memory. The nodes resume it after the new build.
+// The replacement of a text index does not count while it waits for memory or for a node. The nodes resume it after the
+// new build.
 func (m *Manager) checkBuildLimit(ctx context.Context, state *metadata.State) error {
 	schema := state.Schema
 	if !schema.IsBuilding() {
 		return nil
 	}
 	if schema.Building == 0 && len(schema.BuildingComponents) == 1 && schema.GetTextReplacement() != nil {
-		for _, report := range m.collectReports(ctx, state) {
+		collected := m.collectReports(ctx, state)
+		if collected.awaitsSilentNode(state) {
+			return nil
+		}
+		for _, report := range collected {
 			if report.GetBlockedReason() != "" {
 				return nil
 			}

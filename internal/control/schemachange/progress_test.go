@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -31,6 +33,33 @@ func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, test.collected.findCompleteFields(state), name)
 	}
+}
+
+func TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode(t *testing.T) {
+	schema := &record.Schema{}
+	require.NoError(t, schema.AddField("title", "text"))
+	require.NoError(t, textschema.InitializeIndex(schema, version.Previous))
+	state := &metadata.State{
+		Schema: schema, Nodes: []metadata.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}},
+		Shards: []metadata.Shard{{Members: []transport.NodeID{1, 2, 3}}},
+	}
+	isComplete := func(ids ...transport.NodeID) bool {
+		collected := reports{}
+		for _, id := range ids {
+			collected[id] = &peerpb.GetProgressResponse{CompleteComponents: []uint32{uint32(schema.Text.NextIndex.ID)}}
+		}
+		return len(collected.findCompleteComponents(state)) > 0
+	}
+	textschema.PlanUpgrade(schema, version.Current)
+	require.False(t, isComplete(1, 2, 4))
+	require.True(t, isComplete(1, 2, 3), "node 4 has no replica")
+
+	schema.Fields[0].Weight = 3
+	textschema.PlanIndex(schema, version.Current)
+	require.True(t, isComplete(1, 2), "a new weight needs only a majority")
+	schema.Fields[0].Weight, schema.Text.Language = 0, "en"
+	textschema.PlanIndex(schema, version.Current)
+	require.True(t, isComplete(1, 2), "a new language needs only a majority")
 }
 
 func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {
