@@ -34,6 +34,7 @@ The dictionary's cache held only terms of up to 11 bytes, which many word terms 
 in three pairs of simultaneous runs under more load than above.
 
 An index without a language has no word terms. One in a language with more inflections has up to one for each word, which we had no corpus to measure.
+With generated texts in which every word has one of three endings, a node of 128 MiB held 13,630 listings instead of 30,555, because a word is rarer than its stem.
 The statistics of one with a language no longer read 50,000 records.
 
 | nDCG@10 | WANDS before | after | SciFact before | after |
@@ -60,6 +61,9 @@ The table counts the pairs of words in Snowball's vocabularies that have one ste
 | `pt` | 61,691 | 4,937 | 112 | |
 | `sv` | 27,722 | 244 | 176 | Roots in `-ör` and `-är`, which look like plurals |
 | `tr` | 246,753 | 70,590 | 17,794 | Mostly loanwords that break vowel harmony |
+
+Some pairs that version 1 joined are split now. Among the words of those vocabularies with their plurals and similar forms, Turkish gains 181 pairs and loses 32, such as `sandık` and `sandıklar`.
+French gains 619 and loses none, and Spanish and Swedish lose one each. Portuguese lost the plurals in `-âncias`, for which Snowball has no rule, so these are stemmed as their singulars.
 
 The other five languages split at most one pair. These attempts failed:
 

@@ -14,9 +14,7 @@ var accentRestorers = map[string]func(word string) string{
 	"es": restoreSpanishAccents,
 	"fr": restoreFrenchAccents,
 	"it": newEndingRestorer("ività ilità icità"),
-	"pt": newEndingRestorer("ão ãos ães ção ções ência ências ância âncias ável áveis ível íveis íamos ávamos " +
-		"ássemos êssemos íssemos aído aída aídos aídas aíram uído uída uídos uídas uíram guido guida guidos guidas guiram " +
-		"francês inglês japonês chinês landês português escocês norueguês burguês freguês camponês"),
+	"pt": restorePortugueseAccents,
 	"sv": newEndingRestorer("lös löst iös vös behör"),
 	"tr": restoreTurkishLetters,
 }
@@ -59,6 +57,18 @@ func restoreFrenchAccents(word string) string {
 		word = singular[:len(singular)-1]
 	}
 	return restoreFrenchEnding(word)
+}
+
+var restorePortugueseEnding = newEndingRestorer("ão ãos ães ção ções ência ências ância ável áveis ível íveis íamos " +
+	"ávamos ássemos êssemos íssemos aído aída aídos aídas aíram uído uída uídos uídas uíram guido guida guidos guidas " +
+	"guiram francês inglês japonês chinês landês português escocês norueguês burguês freguês camponês")
+
+// restorePortugueseAccents first forms the singular of "ambulâncias", because the stemmer removes only that ending.
+func restorePortugueseAccents(word string) string {
+	if strings.HasSuffix(word, "ancias") {
+		word = strings.TrimSuffix(word, "s")
+	}
+	return restorePortugueseEnding(word)
 }
 
 // restoreTurkishLetters returns the singular of a plural, if the guessed vowels turn the end of that singular into a

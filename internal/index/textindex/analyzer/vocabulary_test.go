@@ -27,7 +27,8 @@ func TestInflectionsWithAccentsHaveOneStem(t *testing.T) {
 		"fr": "brodé brodée brodés brodées, doré dorées, rayé rayée, marié mariée, dernier dernière, qualité qualités, " +
 			"maladroit maladroite",
 		"it": "attività attivo, servito servita",
-		"pt": "decoração decorações decoracao, irmão irmãos, ajustável ajustáveis, inglês inglesa",
+		"pt": "decoração decorações decoracao, irmão irmãos, ajustável ajustáveis, inglês inglesa, " +
+			"ambulância ambulâncias, fragrância fragrâncias",
 		"sv": "trådlös trådlösa, tillbehör tillbehören",
 		"tr": "yüzük yüzükler yüzüğü yuzukler, kılıf kılıflar kılıfı, altın altınlar, lastik lastikler, klima klimalar",
 	} {
