@@ -36,7 +36,7 @@ var frozenDigests = map[string]string{
 	"fr@2":   "4e83c839e2c1a38c44befb9e",
 	"it@2":   "91e0baef3357643492c9e1a1",
 	"nl@2":   "0115cda697778af11549aa8a",
-	"none@2": "45135307f93b1d49aca07288",
+	"none@2": "0ac947f2480fdeeddd5223fb",
 	"pt@2":   "f51fa48824f497d5ac58a506",
 	"ru@2":   "a75da11ce9e45df07902debc",
 	"sv@2":   "8cda0d01e7536e7da50749aa",

@@ -117,7 +117,8 @@ var replacements = map[rune]string{
 }
 
 // appendWithSpelledSymbols decomposes the symbols that stand for letters, such as "㎝" and "℃". A run of enclosed letters
-// is a word of its own, because "Ⓡ" also serves as a trademark sign.
+// is a word of its own, because "Ⓡ" also serves as a trademark sign. Other symbols are joined to their neighbors by
+// hyphens, so that both "25" and "25cm" find "25㎝".
 func appendWithSpelledSymbols(output, text []byte) []byte {
 	wasEnclosed := false
 	for offset, character := range string(text) {
@@ -136,14 +137,27 @@ func appendWithSpelledSymbols(output, text []byte) []byte {
 		switch replacement, isReplaced := replacements[character]; {
 		case isReplaced:
 			output = append(output, replacement...)
-		case spelling != nil:
+		case isEnclosed:
 			output = append(output, spelling...)
+		case spelling != nil:
+			output = append(appendHyphenBetweenWords(output, spelling), spelling...)
+			output = appendHyphenBetweenWords(output, text[offset+utf8.RuneLen(character):])
 		case unicode.Is(unicode.Cherokee, character):
 			// cases.Fold exchanges the cases of this script.
 			output = utf8.AppendRune(output, unicode.ToLower(character))
 		default:
 			output = utf8.AppendRune(output, character)
 		}
+	}
+	return output
+}
+
+// appendHyphenBetweenWords appends a hyphen if the last word of output would otherwise continue in next.
+func appendHyphenBetweenWords(output, next []byte) []byte {
+	last, _ := utf8.DecodeLastRune(output)
+	first, _ := utf8.DecodeRune(next)
+	if IsWordCharacter(last) && IsWordCharacter(first) && !isUnspaced(last) && !isUnspaced(first) {
+		return append(output, '-')
 	}
 	return output
 }
