@@ -168,8 +168,9 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 		getIndex := func(i int) int { return order[start+i] }
 		if len(pages) < count {
 			// A page may be full after any wave, so the probes run ahead only in proportion to the shards read.
+			// A copy reads most shards before its page fills.
 			extraCount := 3 * start
-			if r.request.Cursor == "" || r.isFull() {
+			if r.request.Cursor == "" || r.isFull() || r.cursor.IsCopying() {
 				extraCount = len(positions)
 			}
 			minCount := count - len(pages)

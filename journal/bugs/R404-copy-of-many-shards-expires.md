@@ -11,4 +11,6 @@ A shard whose copy has not begun needs no changes, and takes the position from i
 
 **Test.** `TestCopyKeepsThePositionOfEveryShardWithinTheRetention`.
 
-**Cost.** A page reads the log of every copied shard that has changed, as it does after the copy. A recovery no longer expires a copy that has not reached the recovered shards. That copy is still right.
+**Cost.** A page reads the log of every copied shard that has changed, as it does after the copy. In the first version the probes ran ahead in several rounds,
+and on an overloaded machine 3 of 6 runs of the script failed in their setup, two of them with a stall of over 5 s. With one round, 3 of 3 passed.
+A recovery no longer expires a copy that has not reached the recovered shards. That copy is still right.
