@@ -11,7 +11,14 @@ import (
 	"github.com/lagbound/lagbound/test/simulation/disk"
 )
 
-const maxMemberCount = 6
+const (
+	maxMemberCount = 6
+	// A copy pauses before each file for a mean time between minCopyPause and maxCopyPause.
+	minCopyPause, maxCopyPause = time.Millisecond, 300 * time.Millisecond
+	// slowCopyDuration exceeds every fault phase. After it, a copy continues at minCopyPause, because
+	// a node with small thresholds creates and retains files faster than a slow copy visits them.
+	slowCopyDuration = 40 * time.Second
+)
 
 // operationCatalog holds what an operator does one at a time, since two at once may leave
 // the fault model. Faults continue meanwhile.
@@ -100,9 +107,16 @@ func (c *cluster) replaceDisk() {
 
 // restoreFileCopy copies a running node's files one by one, and later restarts it on the copy.
 func (c *cluster) restoreFileCopy() {
-	m, pause := c.chooseMachineToDamage(), drawLogUniform(time.Millisecond, 300*time.Millisecond)
+	m, pause := c.chooseMachineToDamage(), drawLogUniform(minCopyPause, maxCopyPause)
 	c.logEvent("OPERATION copy the files of %s", m)
-	copied := m.disk.CopyFiles(func() { time.Sleep(drawExponential(pause)) })
+	var elapsed time.Duration
+	copied := m.disk.CopyFiles(func() {
+		duration := drawExponential(pause)
+		time.Sleep(duration)
+		if elapsed += duration; elapsed > slowCopyDuration {
+			pause = minCopyPause
+		}
+	})
 	c.WaitUntilRepaired()
 	c.logEvent("OPERATION restore the copy of %s", m)
 	m.mayBeDamaged = true
