@@ -25,10 +25,12 @@ const (
 )
 
 var (
-	binaryPath = flag.String("binary", "", "the absolute path of the lagbound binary that the scripts run")
+	binaryPath   = flag.String("binary", "", "the absolute path of the lagbound binary that the scripts run")
+	hasIdleCores = flag.Bool("idle-cores", false, "also run the scripts that need idle cores, one at a time")
 
 	violationLine     = regexp.MustCompile(`(?m)^BUG: .+`)
 	deterministicLine = regexp.MustCompile(`(?m)^# Deterministic\.$`)
+	idleCoresLine     = regexp.MustCompile(`(?m)^# Needs idle cores\.$`)
 	requiredPathLine  = regexp.MustCompile(`(?m)^# Requires (/\S+)\.$`)
 	binaryVariable    = regexp.MustCompile(`LAGBOUND_(PREVIOUS_)?BINARY\w*`)
 	knownIssueLink    = regexp.MustCompile(`\]\(test/knownbugs/(scripts/[^)]+)\)`)
@@ -65,9 +67,13 @@ func TestKnownBugs(t *testing.T) {
 	}
 	for _, path := range listScripts(t) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
-			t.Parallel()
 			source, err := os.ReadFile(path)
 			require.NoError(t, err)
+			if !idleCoresLine.Match(source) {
+				t.Parallel()
+			} else if !*hasIdleCores {
+				t.Skip("needs -idle-cores")
+			}
 			for _, match := range requiredPathLine.FindAllStringSubmatch(string(source), -1) {
 				if _, err := os.Stat(match[1]); err != nil {
 					t.Skipf("needs a kernel that provides %s", match[1])

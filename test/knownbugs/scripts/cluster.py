@@ -13,6 +13,7 @@ from typing import Any, Self
 
 JSON = dict[str, Any]
 BASE_PORT = 27000  # Each script has its own network namespace.
+SETUP_TIMEOUT = 180  # Seconds for a step that must succeed, also on an overloaded machine.
 
 
 class Cluster:
@@ -35,6 +36,7 @@ class Cluster:
         # Scripts start further nodes themselves, and earlier releases would refuse the flag.
         os.environ["LAGBOUND_RUN_DIR"] = f"{self.directory}/run"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.flags_by_index: dict[int, list[str]] = {}  # They follow node_flags, and override earlier flags.
 
     def get_address(self, index: int, offset: int) -> str:
         return f"127.0.0.1:{self.base_port + 10 * index + offset}"
@@ -63,7 +65,9 @@ class Cluster:
                     "--join",
                     peers,
                 ]
-                + self.node_flags,
+                + self.node_flags
+                + self.flags_by_index.get(index, []),
+                env=os.environ | {"LAGBOUND_RUN_DIR": f"{self.directory}/run/n{index}"},
                 stdout=log,
                 stderr=log,
             )
@@ -72,6 +76,15 @@ class Cluster:
         process = self.processes.pop(index)
         process.send_signal(signal_number)
         process.wait()
+
+    def clear_run_directory(self, index: int) -> None:
+        """Has the effect of a reboot on the stopped node at index."""
+        shutil.rmtree(f"{self.directory}/run/n{index}")
+
+    def run_command(self, *arguments: str, index: int = 0) -> subprocess.CompletedProcess[str]:
+        """Sends a command to the node at index. The result's stdout includes its standard error."""
+        command = [self.binary, *arguments, "--endpoints", self.get_address(index, 1)]
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
 
     def send_request(
         self,
@@ -99,6 +112,21 @@ class Cluster:
     def get_status(self, index: int = 0) -> JSON:
         return self.send_request("GET", "/v1/status", index=index)[1]
 
+    def count_records(self, index: int = 0) -> int | None:
+        """Returns None if the request fails."""
+        return self.send_request("POST", "/v1/count", {}, index, timeout=10)[1].get("count")
+
+    def list_metric_values(self, name: str, index: int = 0, label: str = "") -> list[float]:
+        """Returns the values of the series of the metric name whose labels contain label."""
+        lines = self.send_request("GET", "/metrics", index=index)[1]["text"].splitlines()
+        return [
+            float(line.split()[-1]) for line in lines if line.startswith((name + "{", name + " ")) and label in line
+        ]
+
+    def list_shard_nodes(self) -> list[set[int]]:
+        """Returns the node indexes of each shard."""
+        return [{int(replica["node"][1:]) for replica in shard["replicas"]} for shard in self.get_status()["shards"]]
+
     def get_peak_mib(self, index: int) -> float:
         with open(f"/proc/{self.processes[index].pid}/status") as status:
             return next(int(line.split()[1]) for line in status if line.startswith("VmHWM")) / 1024
@@ -110,6 +138,10 @@ class Cluster:
                 return True
             time.sleep(0.2)
         return False
+
+    def is_listening(self) -> bool:
+        """Reports whether every started node answers, whether it is ready or not."""
+        return all(self.send_request("GET", "/readyz", index=index)[0] for index in self.processes)
 
     def write_operations(self, operations: list[JSON], index: int = 0, timeout: float = 30) -> list[JSON]:
         """Retries retryable errors until timeout. Returns the errors of the operations that were not applied."""
@@ -146,7 +178,7 @@ class Cluster:
                 check=True,
                 stdout=subprocess.DEVNULL,
             )
-            assert self.wait_until_ready(), "the new cluster is not ready after 60 s"
+            assert self.wait_until_ready(SETUP_TIMEOUT), f"the new cluster is not ready after {SETUP_TIMEOUT} s"
         except BaseException:
             self.__exit__()
             raise

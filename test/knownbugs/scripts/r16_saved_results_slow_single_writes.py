@@ -1,6 +1,6 @@
 """Sends a steady load of single Puts with the Go client, and compares the node's first and last 20 s.
 
-Usage: LAGBOUND_SOURCE=CHECKOUT python3 r16_saved_results_slow_single_writes.py LAGBOUND [--control] [--default-memory]
+Usage: python3 r16_saved_results_slow_single_writes.py LAGBOUND [--control] [--default-memory]
 --control sends the same writes without idempotency keys.
 --default-memory uses 512 MiB and 8,000 writes/s for 13 minutes, instead of 128 MiB and up to 30,000 writes/s for 160 s.
 """
@@ -11,6 +11,7 @@ import sys
 import time
 
 from cluster import BASE_PORT, Cluster
+from load import build_go_program
 from support import exit_with_verdict
 
 WINDOW_SECONDS = 20
@@ -34,9 +35,7 @@ def main() -> int:
     with Cluster(
         sys.argv[1], BASE_PORT, node_count=1, memory_mib=memory_mib, init_flags=["--replicas", "1", "--shards", "3"]
     ) as cluster:
-        writer_path = f"{cluster.directory}/single_writes"
-        source_path = os.path.join(os.path.dirname(os.path.abspath(__file__)), "singlewrites/main.go")
-        subprocess.run(["go", "build", "-o", writer_path, source_path], cwd=os.environ["LAGBOUND_SOURCE"], check=True)
+        writer_path = build_go_program(cluster, "singlewrites")
         command = [writer_path, "-endpoint", cluster.get_address(0, 1), "-duration", f"{seconds}s", "-rate", str(rate)]
         samples = []
         with subprocess.Popen(

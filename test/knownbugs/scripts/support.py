@@ -9,9 +9,10 @@ import time
 from collections.abc import Callable
 from typing import NoReturn, TypeVar
 
-from cluster import JSON, Cluster
+from cluster import JSON, SETUP_TIMEOUT, Cluster
 
 T = TypeVar("T")
+IS_CONTROL = "--control" in sys.argv
 VIOLATION_EXIT_STATUS = 3  # An uncaught exception, which is a failed setup, gives 1.
 
 
@@ -19,13 +20,18 @@ def exit_with_verdict(has_bug: int) -> NoReturn:
     sys.exit(VIOLATION_EXIT_STATUS if has_bug else 0)
 
 
-def wait_until(predicate: Callable[[], T], timeout: float) -> T | None:
+def report_verdict(has_bug: bool, summary: str) -> NoReturn:
+    print(("BUG: " if has_bug else "OK: ") + summary)
+    exit_with_verdict(has_bug)
+
+
+def wait_until(predicate: Callable[[], T], timeout: float, interval: float = 0.1) -> T | None:
     """Returns the first true value of predicate, or None after timeout seconds."""
     deadline = time.time() + timeout
     while time.time() < deadline:
         if value := predicate():
             return value
-        time.sleep(0.1)
+        time.sleep(interval)
     return None
 
 
@@ -33,6 +39,14 @@ def write_all(cluster: Cluster, operations: list[JSON], index: int = 0, batch_si
     for start in range(0, len(operations), batch_size):
         errors = cluster.write_operations(operations[start : start + batch_size], index, timeout=90)
         assert not errors, f"a write failed: {errors[0]}"
+
+
+def run_until_success(cluster: Cluster, *arguments: str, index: int = 0) -> None:
+    """Repeats a command until it succeeds, since the node at index may still be starting."""
+    deadline = time.time() + SETUP_TIMEOUT
+    while (result := cluster.run_command(*arguments, index=index)).returncode:
+        assert time.time() < deadline, f"{arguments[0]} still fails after {SETUP_TIMEOUT} s: {result.stdout}"
+        time.sleep(1)
 
 
 def write_schema(fields: dict[str, str]) -> str:
