@@ -14,3 +14,5 @@ The mechanism and its cost are in [reads beside edits](../reads-beside-edits.md)
 
 **The script can fail by chance** on a busy machine. It did so in 4 of 123 runs, always at its first edit, and in 2 of those without the trigger. A bounded request may ask another replica than the
 strong one before it, and that replica had yet to index the record's creation. The project's test waits for the indexes of all replicas.
+A model tester confirmed this with a bounded search at another replica right after a strong one. It omitted a new record in 95 of 110 trials without any edit,
+and in none of 111 trials with an edit that began 250 ms later.

@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/workload"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/vectorindex"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -74,4 +75,19 @@ func TestShortCodesWithACommonOffsetNeedNoScan(t *testing.T) {
 	}
 	checkShortCodes(t, x, vector.L2, rows[:rowCount], []searchClass{class})
 	assert.Less(t, measureClass(t, x, class).codeCount, rowCount/3)
+
+	// The lower bounds of the first shifted rows precede all others, although those rows are far from the queries.
+	require.NoError(t, x.UseVectors(index.DefaultEmbeddingID, func(vectors *vectorindex.Index) error {
+		for _, search := range class.searches {
+			require.NoError(t, vectors.AuditSearch(t.Context(), index.SearchRequest{
+				Scope: convertFilter(search.Filter), Embedding: search.Embedding, Limit: candidateCount,
+			}))
+		}
+		stats := vectors.GetRecallStats()
+		t.Logf("audits: %+v", stats)
+		assert.True(t, stats.HasRecall)
+		assert.GreaterOrEqual(t, stats.Recall, planner.TargetRecall)
+		assert.LessOrEqual(t, stats.Efforts.Cells, 1.0)
+		return nil
+	}))
 }

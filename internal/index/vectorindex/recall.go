@@ -2,8 +2,10 @@ package vectorindex
 
 import (
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/vectorindex/planner"
 )
 
@@ -14,6 +16,8 @@ const (
 	auditedResults, auditedCandidates = 5, 7
 	// maxAuditedLimit excludes the scans that follow many stale candidates.
 	maxAuditedLimit = 2048
+	// An audit recognizes up to maxCoarseCandidates codes whose error exceeds the median by coarseMarginRatio.
+	maxCoarseCandidates, coarseMarginRatio = 256, 4
 )
 
 // RecallStats describes the searches without an Ef.
@@ -72,15 +76,16 @@ func (x *Index) AuditSearch(ctx context.Context, request SearchRequest) error {
 	if err != nil {
 		return err
 	}
-	expected, m := found, &x.recall
+	expected, m, limit := found, &x.recall, request.Limit
 	var trials []planner.Trial
+	var coarseKeys map[record.Key]bool
 	// A search that has measured every match costs no second scan, and says nothing about the efforts.
 	if work.LastMethod != planner.Collect {
-		exhaustive := request
-		exhaustive.IsExhaustive = true
-		if expected, err = x.Search(ctx, exhaustive); err != nil {
+		if expected, coarseKeys, err = x.findExpectedCandidates(ctx, request); err != nil {
 			return err
 		}
+		// A coordinator also continues past the coarse codes.
+		request.Limit += len(coarseKeys)
 		// The scan is long, so this one sees nearly the same rows as it did.
 		if found, err = x.Search(ctx, request); err != nil {
 			return err
@@ -89,11 +94,14 @@ func (x *Index) AuditSearch(ctx context.Context, request SearchRequest) error {
 		trials = m.calibration.ListTrials()
 		m.mutex.RUnlock()
 	}
-	expected = expected[:min(len(expected), (request.Limit*auditedResults+auditedCandidates-1)/auditedCandidates)]
+	expected = expected[:min(len(expected), (limit*auditedResults+auditedCandidates-1)/auditedCandidates)]
 	if len(expected) == 0 {
 		return nil
 	}
-	computeRecall := func(found []Candidate) float64 { return float64(CountFound(found, expected)) / float64(len(expected)) }
+	computeRecall := func(found []Candidate) float64 {
+		found = slices.DeleteFunc(slices.Clone(found), func(candidate Candidate) bool { return coarseKeys[candidate.Key] })
+		return float64(CountFound(found, expected)) / float64(len(expected))
+	}
 	m.update(func() { m.served.AddSample(computeRecall(found)) })
 	for _, trial := range trials {
 		request.Efforts = trial.Efforts
@@ -103,6 +111,35 @@ func (x *Index) AuditSearch(ctx context.Context, request SearchRequest) error {
 		m.update(func() { m.calibration.AddOutcome(trial, work.LastMethod, computeRecall(found)) })
 	}
 	return nil
+}
+
+// findExpectedCandidates measures every match of request. It returns the keys of the coarse 4-bit codes separately,
+// if they precede a result. Their lower bounds precede those of far nearer rows, and so cannot show a miss.
+func (x *Index) findExpectedCandidates(
+	ctx context.Context, request SearchRequest,
+) (expected []Candidate, coarseKeys map[record.Key]bool, _ error) {
+	limit, hasBounds := request.Limit, x.HasBoundDistances()
+	if request.IsExhaustive = true; hasBounds {
+		request.Limit += 2 * maxCoarseCandidates
+	}
+	candidates, err := x.Search(ctx, request)
+	if err != nil || !hasBounds || len(candidates) == 0 {
+		return candidates, nil, err
+	}
+	margins, err := x.listErrorMargins(request.Embedding, candidates)
+	if err != nil {
+		return nil, nil, err
+	}
+	maxMargin := coarseMarginRatio * slices.Sorted(slices.Values(margins))[len(margins)/2]
+	coarseKeys = map[record.Key]bool{}
+	for i := 0; i < len(candidates) && len(expected) < limit; i++ {
+		if margins[i] > maxMargin {
+			coarseKeys[candidates[i].Key] = true
+		} else {
+			expected = append(expected, candidates[i])
+		}
+	}
+	return expected, coarseKeys, nil
 }
 
 func (m *recallMonitor) update(change func()) {

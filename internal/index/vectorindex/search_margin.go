@@ -1,6 +1,10 @@
 package vectorindex
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+)
 
 // marginSampleSize candidates give a median that one huge embedding does not change.
 const marginSampleSize = 3
@@ -19,11 +23,10 @@ func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate)
 			if len(margins) == marginSampleSize && candidate.CopySet == 0 {
 				continue
 			}
-			row := x.table.FindRow(candidate.Key)
-			if row == noRow || x.links.getSlot(row) == noSlot {
+			own, hasCode := x.estimateOwnMargin(searcher, candidate)
+			if !hasCode {
 				continue
 			}
-			own := searcher.EstimateErrorMargin(x.links.getSlot(row), candidate.Distance)
 			if candidate.CopySet != 0 {
 				margin = max(margin, own)
 			}
@@ -37,4 +40,26 @@ func (x *Index) EstimateErrorMargin(embedding []float32, candidates []Candidate)
 		return nil
 	})
 	return margin, err
+}
+
+// listErrorMargins returns the margin of each candidate's own code, or 0 if it has lost its embedding.
+func (x *Index) listErrorMargins(embedding []float32, candidates []Candidate) ([]float32, error) {
+	margins := make([]float32, len(candidates))
+	return margins, x.rows.RunShortRead(func() error {
+		searcher := x.graph.AcquireSearcher(embedding)
+		defer searcher.Release()
+		for i, candidate := range candidates {
+			margins[i], _ = x.estimateOwnMargin(searcher, candidate)
+		}
+		return nil
+	})
+}
+
+// estimateOwnMargin requires the shared lock.
+func (x *Index) estimateOwnMargin(searcher *hnsw.Searcher, candidate Candidate) (margin float32, hasCode bool) {
+	row := x.table.FindRow(candidate.Key)
+	if row == noRow || x.links.getSlot(row) == noSlot {
+		return 0, false
+	}
+	return searcher.EstimateErrorMargin(x.links.getSlot(row), candidate.Distance), true
 }
