@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
-const schemaRefreshTimeout = time.Second
+const schemaRefreshTimeout, schemaPollInterval = time.Second, 10 * time.Millisecond
 
 var errNewerSchema = apierror.New(apierror.Unavailable, "another node has a newer schema")
 
@@ -41,6 +42,26 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 	return state.Schema, nil
 }
 
+// fetchAnnouncedSchema is refreshSchema, but also ends once the node has the newest schema of which it has heard.
+// While the metadata group is unavailable, discovery gets that schema from other nodes.
+func (c *Coordinator) fetchAnnouncedSchema(ctx context.Context, cause error) (*record.Schema, error) {
+	announced := c.router.GetNewestSchema()
+	isOutdated := func() bool { return c.cluster.GetState().Schema.Version < announced.Version }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for isOutdated() && concurrent.Sleep(ctx, schemaPollInterval) {
+			continue
+		}
+		cancel()
+	}()
+	schema, err := c.refreshSchema(ctx, cause)
+	if err != nil && !isOutdated() {
+		return c.cluster.GetState().Schema, nil
+	}
+	return schema, err
+}
+
 // adoptNewestSchema returns the version of the node's schema, once that is no older than any of which it has heard.
 func (c *Coordinator) adoptNewestSchema(ctx context.Context) (version uint64, err error) {
 	newest, state := c.router.GetNewestSchema(), c.cluster.GetState()
@@ -49,7 +70,7 @@ func (c *Coordinator) adoptNewestSchema(ctx context.Context) (version uint64, er
 	}
 	schema := state.Schema
 	if schema.Version < newest.Version {
-		if schema, err = c.refreshSchema(ctx, errNewerSchema); err != nil {
+		if schema, err = c.fetchAnnouncedSchema(ctx, errNewerSchema); err != nil {
 			return 0, err
 		}
 	}

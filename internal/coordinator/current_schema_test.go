@@ -7,12 +7,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 // staleCluster has an old copy of the state until a Refresh succeeds.
@@ -24,8 +26,9 @@ type staleCluster struct {
 
 func (c *staleCluster) GetState() *metadata.State { return c.local.Load() }
 
-func (c *staleCluster) Refresh(context.Context) (*metadata.State, error) {
+func (c *staleCluster) Refresh(ctx context.Context) (*metadata.State, error) {
 	if c.isPartitioned {
+		<-ctx.Done()
 		return nil, errors.New("no metadata leader")
 	}
 	c.local.Store(c.Cluster.GetState())
@@ -75,5 +78,34 @@ func TestStaleSchemaNeverDropsOrMisreportsAField(t *testing.T) {
 			stale.isPartitioned = false
 			require.NoError(t, call(), name)
 		}
+	})
+}
+
+func TestAnnouncedSchemaMayComeFromAnotherNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(1)
+		stale := &staleCluster{Cluster: f.cluster, isPartitioned: true}
+		stale.local.Store(f.cluster.GetState())
+		current, err := f.cluster.Update(t.Context(), func(state *metadata.State) error {
+			state.Schema.Version++
+			return nil
+		})
+		require.NoError(t, err)
+		f.transports[2].AnnounceSchema(transport.SchemaStamp{Version: current.Schema.Version})
+		service := Service{New(Config{
+			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget,
+			Logger: slog.New(slog.DiscardHandler),
+		})}
+		defer service.Close()
+		_, err = service.Get(t.Context(), &lagboundv1.GetRequest{Id: "m0"})
+		requireCode(t, apierror.Unavailable, err)
+
+		start := time.Now()
+		time.AfterFunc(schemaRefreshTimeout/2, func() { stale.local.Store(current) })
+		_, err = service.Get(t.Context(), &lagboundv1.GetRequest{Id: "m0"})
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), schemaRefreshTimeout)
 	})
 }

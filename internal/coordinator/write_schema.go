@@ -86,7 +86,11 @@ func (c *Coordinator) repeatWithCurrentSchema(
 	if len(refused) == 0 {
 		return operations
 	}
-	schema, err := c.refreshSchema(ctx, operations[refused[0]].err)
+	fetchSchema := c.refreshSchema
+	if c.router.GetNewestSchema().EmbeddingSerial > d.embeddingSerial {
+		fetchSchema = c.fetchAnnouncedSchema
+	}
+	schema, err := fetchSchema(ctx, operations[refused[0]].err)
 	if err == nil {
 		operations, err = d.repeatOperations(ctx, schema, operations, refused, messages, size), errNewerSchema
 		refused = selectFailures(operations, func(cause *apierror.Error) bool {
