@@ -10,6 +10,9 @@
 The staged names stay until the next checkpoint, and a restart repeats the ingestion. What the install still copies is requested from the disk's budget before it, and held until it ends.
 The tables are a `Feature`. Until the upgrade is finalized, such a shard needs twice its markers' size, and is refused without it.
 
+**What failed.** At first the tables joined level 0 whenever an existing table surrounded their keys. Their compaction then counted as used space, and in one of four runs the node gave the replica up and copied it again.
+Pebble now splits such a table, and the reservation for a compaction is at most 64 tables.
+
 **Rejected.** Deleting the staged file in pieces breaks recovery, which replays older results and relies on the install to replace them. Pebble's excise ignores open snapshots.
 
 **Test.** `TestSnapshotOfMarkersFitsOnAnEqualDisk`.

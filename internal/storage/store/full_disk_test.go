@@ -162,7 +162,7 @@ func commitMarkers(t *testing.T, opened *Store, state *ShardState, random *rand.
 	state.Markers.HasSourceVersions, state.Markers.RetentionMillis = true, 1000
 	batch := opened.NewBatch()
 	for range 200 {
-		generation, encoded := state.RecordMarker(make([]byte, 100+random.IntN(200)), 1)
+		generation, encoded := state.RecordMarker(make([]byte, 100+random.IntN(157)), 1)
 		batch.SetResults(generation, newKeyWithHash(random.Uint64()), encoded)
 	}
 	batch.SetState(state)
@@ -190,6 +190,9 @@ func TestMarkersLeaveTheReserveAndFreeTheirSpaceWithoutAChangedRecord(t *testing
 				}
 			}
 			require.Greater(t, disk.measureTree("/store/results"), int64(smallDiskBytes/2))
+			names, err := disk.memory.List("/store/results")
+			require.NoError(t, err)
+			require.NotContains(t, strings.Join(names, " "), ".blob", "the reservation counts only tables")
 			require.Greater(t, disk.lowestBytes, int64(smallReserveBytes/2))
 
 			state.ClockMillis += state.Markers.RetentionMillis
@@ -208,7 +211,7 @@ func TestSnapshotOfMarkersFitsOnAnEqualDisk(t *testing.T) {
 	testtier.RequireIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const markerBytes = smallDiskBytes * 55 / 100
-		random, state := rand.New(rand.NewPCG(1, 382)), NewShardState(1, record.FullRange)
+		random, state := rand.New(rand.NewPCG(1, 382)), NewShardState(1, record.Range{Last: 1<<64 - 2})
 		sourceDisk, config := newSmallDisk(t)
 		source, err := Open(config)
 		require.NoError(t, err)
@@ -251,11 +254,22 @@ func TestSnapshotOfMarkersFitsOnAnEqualDisk(t *testing.T) {
 		staged.Discard()
 
 		config.VersionGate.Raise(release.Current)
+		// One of the destination's tables spans the snapshot's keys, with a value in a blob file.
+		batch := destination.NewBatch()
+		batch.SetResults(NewShardState(state.ID+1, record.FullRange).Generations[0], record.Key{}, make([]byte, 1000))
+		require.NoError(t, batch.Commit())
+		other := NewShardState(state.ID+1, record.Range{First: 1<<64 - 1, Last: 1<<64 - 1})
+		commitMarkers(t, destination, other, random)
 		require.NoError(t, stage(destination).Install())
+		require.Less(t, destination.results.EstimateCompactionBytes(), int64(smallHeadroomBytes), "the tables must not join level 0")
 		time.Sleep(time.Minute)
 		require.Equal(t, expected, computeChecksum(destination))
 		require.Zero(t, disk.measureTree("/store/tables"))
 		require.Greater(t, disk.lowestBytes, int64(smallHeadroomBytes))
+		require.NoError(t, destination.Close())
+		destination, err = Open(config)
+		require.NoError(t, err)
+		require.Equal(t, expected, computeChecksum(destination))
 		require.NoError(t, destination.Close())
 
 		// Without a checkpoint, each start repeats the install.
