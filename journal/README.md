@@ -94,6 +94,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Terms, scores and the expansion of a query](text-analysis.md)
 - [Words in the text index, and version 2 of the analyzers](words-in-the-text-index.md)
 - [The text index](text-index.md)
+- [The size of the text index in another order](text-index-size.md)
 - [Reads and checkpoints of a changing text index](text-concurrency.md)
 - [Text search on a node](text-on-nodes.md)
 - [One pipeline for text, vector and hybrid searches](search-pipeline.md)
@@ -150,10 +151,12 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Two backups to one S3 location](backup-exclusion.md)
 - [The whole schema for backup, restore, import and export](whole-schema-for-tools.md)
 - [Change feed](change-feed.md)
+- [What the search console claims](search-console.md)
 - [Online index changes](schema-changes.md)
 - [How a node learns that its schema is outdated](schema-announcements.md)
 - [Credentials](security.md)
 - [Review of the defaults](defaults.md)
+- [Defaults and stated limits that can lose data or answer wrongly](remaining-defaults.md)
 
 ## Studies before 0.6.0
 

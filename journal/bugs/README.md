@@ -615,3 +615,39 @@
 - [W641: a copy with `with_existing` succeeded during a restore](W641-feed-copy-during-restore.md)
 - [Japanese and Korean suggestions stopped at two characters](japanese-and-korean-suggestions.md)
 - [A repeated `fork` reported success, or an unknown outcome, wrongly](repeated-fork.md)
+- [H343: on a full node, the drop of a text field freed nothing, and started a build that never ended](H343-text-drop-frees-no-memory.md)
+- [H347: a node below its capacity could not rebuild its text index or restore its backup](H347-text-index-does-not-fit-after-rebuild.md)
+- [H364: a repair failed at 70% of the capacity](H364-text-index-does-not-fit-after-repair.md)
+- [H365: one update that cleared a text field stopped a cluster at 70% of its capacity](H365-clearing-a-text-field-fills-every-index.md)
+- [H380: on a default ext4, a program of root made the reserve useless](H380-root-program-defeats-disk-reserve.md)
+- [H386: a disk without free inodes drained the reserve unnoticed](H386-exhausted-inodes-drain-reserve.md)
+- [H540: a node that missed the drop and the second add of an index did not become ready](H540-readded-index-keeps-node-unready.md)
+- [H600: damage that `verify` did not read stopped a later repair](H600-damage-that-verify-misses-stops-a-repair.md)
+- [H671: a restart cost a full node its text index](H671-restart-costs-a-full-node-its-text-index.md)
+- [R345: `OTEL_SERVICE_NAME` was ignored](R345-service-name-is-ignored.md)
+- [R404: a copy of many shards expired](R404-copy-of-many-shards-expires.md)
+- [R462: during the upgrade from 0.5.0, Go clients sent every query to their configured endpoints](R462-upgrade-sends-all-reads-to-seeds.md)
+- [R484: a conditional put got `NOT_FOUND`](R484-conditional-put-gets-not-found.md)
+- [R485: the Python client refused a pandas `Timestamp` outside fields](R485-python-refuses-timestamp.md)
+- [R486: one embedding name that was not UTF-8 failed a whole request](R486-invalid-embedding-name-fails-batch.md)
+- [R560: the upgrade from 0.5.0 lowered a small node's capacity by more than the changelog said](R560-upgrade-lowers-capacity-beyond-changelog.md)
+- [R575: the console garbled text](R575-console-garbles-text.md)
+- [R576: results and the health badge were off the screen](R576-results-below-the-fold.md)
+- [R577: the console lost or hid its state](R577-console-loses-state.md)
+- [R660: with `--payload-columns`, each repeated row took a request](R660-import-of-repeated-merges-is-slow.md)
+- [R661: the repeat of a snapshot with source versions stopped before its new rows](R661-repeated-snapshot-stops-at-unchanged-rows.md)
+- [R662: a backup failed behind a proxy that buffers uploads](R662-s3-response-timeout-is-too-short.md)
+- [R681: a node that had missed a schema change refused reads while the metadata group was down](R681-outdated-node-refuses-reads-without-the-metadata.md)
+- [W528: a text field whose index was dropped still matched](W528-dropped-text-field-still-matches.md)
+- [W570: the console showed an earlier search's results under new words](W570-console-shows-earlier-results.md)
+- [W571: the console said "1000 found" for 1,875 matches](W571-console-miscounts-cut-search.md)
+- [W572: the console showed estimated facets as exact](W572-console-hides-estimates.md)
+- [W573: a facet's count did not predict a click](W573-facet-counts-mispredict.md)
+- [W574: the console counted a record that it could not return, and offered an empty page](W574-console-offers-empty-page.md)
+- [W603: reordered puts keep an embedding that the last row lacks](W603-reordered-puts-keep-an-embedding.md)
+- [W670: a version matched its numbers in any order, and its prefix found nothing](W670-versions-match-their-numbers-in-any-order.md)
+- [W673: `chanel 5` did not find `Chanel №5`](W673-symbol-hides-the-adjacent-number.md)
+- [W680: audits report a low recall for a large dense group of 4-bit codes](W680-audits-report-a-false-low-recall.md)
+- [The manual promised a cursor on every full page of a query](full-last-page-has-no-cursor.md)
+- [A restore could finish without delete markers that a recovery had lost](restore-misses-lost-markers.md)
+- [A simulated copy of a disk ran until the heap was full](simulation-copy-outlasts-the-heap.md)
