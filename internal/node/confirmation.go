@@ -85,11 +85,12 @@ func (n *node) beginConfirmation() error {
 	n.host.RequireConfirmation(host.ConfirmationConfig{
 		Metadata: n.cluster.GetCopyMetadata(),
 		// Nodes that a recovery has given up would otherwise confirm each other in turn.
-		RequiresAllVoters:   verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
-		ListExtraWitnesses:  func() []transport.NodeID { return n.proof.get().listSurvivors() },
-		ListReplacedMembers: n.cluster.ListReplacedMembers,
-		ReviewWaiver:        n.reviewWaiver,
-		TrustsDisk:          n.config.TrustsDisk && verdict == rundir.Absent && !hasProof,
+		RequiresAllVoters:     verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
+		ListExtraWitnesses:    func() []transport.NodeID { return n.proof.get().listSurvivors() },
+		ListReplacedMembers:   n.cluster.ListReplacedMembers,
+		GetStoredKeyFractions: n.cluster.GetStoredKeyFractions,
+		ReviewWaiver:          n.reviewWaiver,
+		TrustsDisk:            n.config.TrustsDisk && verdict == rundir.Absent && !hasProof,
 		OnConfirmed: func() error {
 			n.config.Logger.Info("the data directory is confirmed to be current")
 			n.refuteSuccessors()

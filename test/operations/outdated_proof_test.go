@@ -90,17 +90,21 @@ func startClusterWithReplacedMember(t *testing.T) (*testCluster, []*localcluster
 		require.Len(t, state.Nodes, 4)
 	})
 	survivor.Kill()
+	waitUntilReplicasHaveMoved(t, survivor, lost)
+	return c, lost
+}
+
+func waitUntilReplicasHaveMoved(t *testing.T, stopped *localcluster.Node, running []*localcluster.Node) {
 	waitUntil(t, func(t *assert.CollectT) {
-		for _, process := range lost {
+		for _, process := range running {
 			state, err := node.ReadClusterState(process.DataDirectory)
 			require.NoError(t, err)
 			for _, group := range state.ListGroups() {
-				require.False(t, group.HasReplica(state.FindNodeByName(survivor.Name).ID))
+				require.False(t, group.HasReplica(state.FindNodeByName(stopped.Name).ID))
 			}
 		}
 	})
-	waitUntilNodesAreReady(t, lost...)
-	return c, lost
+	waitUntilNodesAreReady(t, running...)
 }
 
 // W441
@@ -136,6 +140,39 @@ func TestOnlyARebootOfAllVotersAwaitsAReplacedMember(t *testing.T) {
 	requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
 	waitUntilNodesAreReady(t, running...)
 	require.Len(t, c.readVersions("a", 10), 10)
+}
+
+// 690
+func TestRebootAwaitsNoReplacedMemberThatHadOnlySomeKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 5, Arguments: []string{"--replace-after", "5s"}})
+	c.putRecords("a", 10)
+	waitUntilNodesAreReady(t, c.nodes...)
+	dead, running := c.nodes[0], c.nodes[1:]
+	dead.Kill()
+	waitUntilReplicasHaveMoved(t, dead, running)
+	killNodes(running...)
+	rebootNodes(t, running...)
+	waitUntilNodesAreReady(t, running...)
+	require.Len(t, c.readVersions("a", 10), 10)
+	c.putRecords("b", 10)
+}
+
+func TestLostNodesAwaitASurvivorThatWasASpare(t *testing.T) {
+	t.Parallel()
+	c, running := startClusterWithReplacedMember(t)
+	survivor, lost := running[2], []*localcluster.Node{c.nodes[0], running[0], running[1]}
+	startNodes(t, lost[0])
+	waitUntilNodesAreReady(t, lost[0])
+	survivor.Kill()
+	waitUntilReplicasHaveMoved(t, survivor, lost)
+	killNodes(lost...)
+	startNodes(t, survivor)
+	c.recoverWithout(survivor, lost...)
+	survivor.Kill()
+	rebootNodes(t, lost...)
+	c.waitUntilNotReady(lost[0], "waits for "+survivor.Name+" to confirm")
+	c.requireUnavailable(lost[0])
 }
 
 // The nodes restart without a reboot, and have removed the survivor, so only their contact with it can stop them.

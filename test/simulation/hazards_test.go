@@ -87,6 +87,8 @@ func listDirectedHazards() []directedHazard {
 			replaceText(nodeSource, "n.proof.get().listSurvivors()", "nil")},
 		{"reboot-awaits-no-replaced-member", operations, "TestLostNodesAwaitASurvivorThatIsNoVoter",
 			replaceText(nodeSource, "n.cluster.ListReplacedMembers", "nil")},
+		{"former-replicas-are-forgotten", operations, "TestLostNodesAwaitASurvivorThatIsNoVoter",
+			replaceText("control/cluster/update.go", "next.RecordFormerReplicas(base)", "")},
 		{"emptied-node-takes-any-name", cluster, "TestNodeThatSetsItsDataAsideReplacesOnlyItself",
 			replaceText("control/cluster/manager.go", "Former: config.Former,", "")},
 		{"undone-state-is-adopted", cluster, "TestRollbackOfTheClusterIgnoresLaterNodes",

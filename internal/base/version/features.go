@@ -24,6 +24,9 @@ var (
 	// OmittedTextFields removes a dropped field from the text index in place.
 	OmittedTextFields = Feature{"the drop of one of several text fields", Current}
 
+	// FormerReplicas bounds the keys of the replicas that have moved away from a member, and that it may still have.
+	FormerReplicas = Feature{"the bounds on former replicas", Current}
+
 	// AddCounts tells a node that an index was dropped and added again.
 	AddCounts = Feature{"counts of repeated indexes", Current}
 

@@ -117,6 +117,9 @@ func (m *Manager) runControlStep(observed *liveness) {
 	m.updateInBackground("update the placement", func(state *metadata.State) error {
 		// state may be newer than the poll, which then does not show that any node can store it.
 		observed.outdatedStates.addNodesBelow(state.Version, responses, previouslyOutdated)
+		if state.Version == polled.Version {
+			state.ObserveFormerReplicas(extractReports(responses))
+		}
 		state.ObserveReplicas(replicasByShard)
 		state.RemoveDrainedNodes(reports)
 		model := metadata.NewModel(state, reports, func(id transport.NodeID) time.Duration { return observed.downtimes[id] })

@@ -29,7 +29,8 @@ func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int)
 	}
 }
 
-// ListReplacedMembers returns the other members whose replicas have all been assigned elsewhere. It omits spares.
+// ListReplacedMembers returns the other members whose replicas have all been assigned elsewhere.
+// It omits a spare that has no former replica.
 func (m *Manager) ListReplacedMembers() (nodes []transport.NodeID) {
 	state := m.GetState()
 	if state == nil {
@@ -42,11 +43,20 @@ func (m *Manager) ListReplacedMembers() (nodes []transport.NodeID) {
 		}
 	}
 	for _, node := range state.Nodes {
-		if !isTarget[node.ID] && !node.IsSpare && !state.IsVacant(node.ID) {
+		mayHaveReplicas := !node.IsSpare || state.FormerKeyFractions[node.ID] > 0
+		if !isTarget[node.ID] && mayHaveReplicas && !state.IsVacant(node.ID) {
 			nodes = append(nodes, node.ID)
 		}
 	}
 	return nodes
+}
+
+// GetStoredKeyFractions is metadata.State.GetStoredKeyFractions. It returns nil if the node has no state.
+func (m *Manager) GetStoredKeyFractions() map[transport.NodeID]float64 {
+	if state := m.GetState(); state != nil {
+		return state.GetStoredKeyFractions()
+	}
+	return nil
 }
 
 // ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.

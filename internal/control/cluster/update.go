@@ -104,6 +104,7 @@ func (m *Manager) swapState(
 	updateID := rand.Uint64()
 	next.Version, next.ClusterVersion = base.Version+1, next.GetClusterVersion()
 	next.RecordFormerEmbeddings(base.Schema, time.Now())
+	next.RecordFormerReplicas(base)
 	next.UpdateIDs = metadata.AppendToHistory(base.UpdateIDs, updateID, metadata.UpdateHistoryLength)
 	encoded, err := metadata.EncodeState(next)
 	if err != nil {

@@ -40,6 +40,9 @@ type ConfirmationConfig struct {
 	// ListReplacedMembers, which may be nil, returns nodes that no longer vote, but whose disks a recovery may have
 	// continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
 	ListReplacedMembers func() []transport.NodeID
+	// GetStoredKeyFractions bounds the fraction of all keys that each member has replicas of. It or its result may be nil
+	// if that is unknown. No replaced member is awaited while the silent members lack some key. It must not block.
+	GetStoredKeyFractions func() map[transport.NodeID]float64
 	// ReviewWaiver, which may be nil, returns why a peer's call of WaiveWitnesses is refused, or "".
 	ReviewWaiver func(context.Context) (refusal string)
 	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.

@@ -187,11 +187,29 @@ func (g *Group) excludesRecovery(round confirmationRound, replies map[transport.
 	for _, node := range replaced {
 		g.host.getPeer(node)
 	}
-	_, isComplete := round.storeEpochOnAll(replaced)
-	if !isComplete {
-		round.lacksReplacedMembers.Store(true)
+	if _, isComplete := round.storeEpochOnAll(replaced); isComplete || !g.host.maySilentMembersHaveAllKeys() {
+		return true
 	}
-	return isComplete
+	round.lacksReplacedMembers.Store(true)
+	return false
+}
+
+// maySilentMembersHaveAllKeys is a condition of a recovery, whose survivors have
+// a replica of every key, and pass no handshake of their former incarnation.
+func (h *Host) maySilentMembersHaveAllKeys() bool {
+	const maxRoundingError = 1e-9
+	var fractions map[transport.NodeID]float64
+	if get := h.confirmation.config.GetStoredKeyFractions; get != nil {
+		fractions = get()
+	}
+	silentFraction := 0.0
+	for _, node := range slices.Sorted(maps.Keys(fractions)) {
+		if !h.isSelf(node) && !h.IsBanned(node) && !h.confirmation.getWitness(node).isCounted {
+			h.getPeer(node)
+			silentFraction += fractions[node]
+		}
+	}
+	return fractions == nil || silentFraction >= 1-maxRoundingError
 }
 
 // confirmWithMajority needs a majority of the group, without this replica, to commit a new entry. Its answers

@@ -1,0 +1,83 @@
+package metadata
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// The model's disks have each of 16 equal parts of the keys from its assignment until the node's next report.
+func TestStoredKeyFractionsBoundEachDisk(t *testing.T) {
+	const nodeCount = 5
+	parts := []record.Range{record.FullRange}
+	for len(parts) < 16 {
+		parts = append(parts[1:], parts[0].Divide(2)...)
+	}
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawNode := func() transport.NodeID { return transport.NodeID(1 + random.IntN(nodeCount)) }
+		state := &State{ClusterVersion: version.Current, Shards: []Shard{{Range: record.FullRange, Target: []transport.NodeID{1}}}}
+		disks := map[transport.NodeID]map[record.Range]bool{}
+		for id := transport.NodeID(1); id <= nodeCount; id++ {
+			state.Nodes, disks[id] = append(state.Nodes, Node{ID: id}), map[record.Range]bool{}
+		}
+		storeAssignedParts := func() {
+			for _, shard := range state.Shards {
+				for _, part := range parts {
+					if shard.Range.Covers(part) {
+						for _, id := range shard.Target {
+							disks[id][part] = true
+						}
+					}
+				}
+			}
+		}
+		storeAssignedParts()
+		for range 100 {
+			previous, index := state, random.IntN(len(state.Shards))
+			state = previous.Clone()
+			var cleaned transport.NodeID
+			switch shard := state.Shards[index]; {
+			case random.IntN(3) == 0:
+				cleaned = drawNode()
+				clear(disks[cleaned])
+				storeAssignedParts()
+				report := &peerpb.NodeReport{}
+				for part := range disks[cleaned] {
+					report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Shard: &peerpb.ShardInfo{Range: peerpb.NewRange(part)}})
+				}
+				state.ObserveFormerReplicas(map[transport.NodeID]*peerpb.NodeReport{cleaned: report})
+			case random.IntN(4) == 0 && !slices.Contains(parts, shard.Range):
+				halves := shard.Range.Divide(2)
+				state.Shards[index].Range = halves[0]
+				state.Shards = slices.Insert(state.Shards, index+1, Shard{Range: halves[1], Target: []transport.NodeID{drawNode()}})
+			default:
+				state.Shards[index].Target = []transport.NodeID{drawNode(), drawNode()}
+			}
+			state.RecordFormerReplicas(previous)
+			storeAssignedParts()
+			fractions := state.GetStoredKeyFractions()
+			for id, disk := range disks {
+				stored := float64(len(disk)) / float64(len(parts))
+				require.GreaterOrEqual(t, fractions[id], stored, "seed %d, node %d", seed, id)
+				require.True(t, id != cleaned || fractions[id] == stored, "seed %d: a report must make the bound exact", seed)
+			}
+		}
+	}
+}
+
+func TestStoredKeyFractionsAreUnknownBeforeTheFinalization(t *testing.T) {
+	previous := &State{Nodes: []Node{{ID: 1}, {ID: 2}}, Shards: []Shard{{Range: record.FullRange, Target: []transport.NodeID{1}}}}
+	state := previous.Clone()
+	state.Shards[0].Target = []transport.NodeID{2}
+	state.RecordFormerReplicas(previous)
+	require.Nil(t, state.FormerKeyFractions)
+	require.Nil(t, state.GetStoredKeyFractions())
+}
