@@ -183,11 +183,20 @@ func (d *dataDirectory) listRetiredSinceReset() (paths []string, err error) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
-		if suffix, isRetired := strings.CutPrefix(name, retiredPrefix); isRetired && suffix > resetTime {
-			paths = append(paths, d.fs.PathJoin(d.root, name))
+		suffix, isRetired := strings.CutPrefix(name, retiredPrefix)
+		if path := d.fs.PathJoin(d.root, name); isRetired && suffix > resetTime && !d.isInterruptedStart(path) {
+			paths = append(paths, path)
 		}
 	}
 	return paths, err
+}
+
+// isInterruptedStart reports whether the retired data at path is from a start that ended before saveIdentity.
+// No member had that data, and loadIdentity has set it aside without finding any damage.
+func (d *dataDirectory) isInterruptedStart(path string) bool {
+	_, identityError := d.fs.Stat(d.fs.PathJoin(path, identityName))
+	_, retirementError := d.fs.Stat(d.fs.PathJoin(path, retirementName))
+	return errors.Is(identityError, fs.ErrNotExist) && errors.Is(retirementError, fs.ErrNotExist)
 }
 
 // readFormerMembership describes the member that the node last was. It returns nil if

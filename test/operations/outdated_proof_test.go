@@ -264,3 +264,15 @@ func TestMachineOfAReplacedNodeWaitsForAReset(t *testing.T) {
 	resetAndJoin(t, c.nodes[0], former)
 	c.requireHealthy(10)
 }
+
+// 691: a start that ends before it has saved an identity leaves only a part of `current`.
+func TestReplacementJoinsAfterAnInterruptedFirstStart(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithRecords(t)
+	replacement := newNamesake(t, c.nodes[2])
+	c.nodes[2].Kill()
+	require.NoError(t, os.MkdirAll(filepath.Join(replacement.DataDirectory, "current", "store"), 0o700))
+	restartWithJoin(t, replacement, c.nodes[0])
+	waitUntilNodesAreReady(t, replacement)
+	c.connectTo(replacement).requireHealthy(10)
+}
