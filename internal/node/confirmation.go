@@ -106,7 +106,8 @@ func (n *node) beginConfirmation() error {
 // describeResumeRefusal returns peerpb.NodeReport.ResumeRefusal. A sole voter that was rolled back has its usual advice.
 func (n *node) describeResumeRefusal(state *metadata.State, status host.ConfirmationStatus) string {
 	proof := n.proof.get()
-	if state == nil || len(status.Awaited) == 0 || status.RequiresRecovery && len(proof.Successors) == 0 {
+	awaitsWitness := len(status.Awaited) > 0 && !status.AwaitsOnlyReplacedMembers
+	if state == nil || !awaitsWitness || status.RequiresRecovery && len(proof.Successors) == 0 {
 		return ""
 	}
 	return proof.describeWait(state, status.Awaited)

@@ -276,3 +276,28 @@ func TestReplacementJoinsAfterAnInterruptedFirstStart(t *testing.T) {
 	waitUntilNodesAreReady(t, replacement)
 	c.connectTo(replacement).requireHealthy(10)
 }
+
+// 692
+func TestRollbackOfTheClusterResumesWithoutAReplacedMember(t *testing.T) {
+	t.Parallel()
+	c, running := startClusterWithReplacedMember(t)
+	killNodes(running...)
+	var copies []string
+	for _, process := range running {
+		copies = append(copies, copyDataDirectory(t, process))
+	}
+	startNodes(t, running...)
+	c.putRecords("undone", 10)
+	killNodes(running...)
+	for i, process := range running {
+		replaceDirectory(t, process.DataDirectory, copies[i])
+	}
+	startNodes(t, running...)
+	for _, process := range running {
+		waitForLog(t, process, "the data directory was rolled back")
+		c.waitUntilNotReady(process, "lagbound resume --without n1`")
+	}
+	requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
+	waitUntilNodesAreReady(t, running...)
+	require.Len(t, c.readVersions("a", 10), 10)
+}

@@ -57,6 +57,8 @@ type ConfirmationStatus struct {
 	IsPending bool
 	// Awaited are the nodes whose answers or entries some replica needs, in order.
 	Awaited []transport.NodeID
+	// AwaitsOnlyReplacedMembers means that Awaited has no witness, so a waiver cannot hide a rollback.
+	AwaitsOnlyReplacedMembers bool
 	// RequiresRecovery means that only ForceMembership can confirm some replica, because it has no witness.
 	RequiresRecovery bool
 }
@@ -136,7 +138,9 @@ func (h *Host) GetConfirmationStatus() ConfirmationStatus {
 		}
 	}
 	if h.confirmation.awaitsReplacedMembers.Load() {
-		status.Awaited = append(status.Awaited, h.confirmation.selectAwaited(h.listReplacedMembers())...)
+		replaced := h.confirmation.selectAwaited(h.listReplacedMembers())
+		status.AwaitsOnlyReplacedMembers = len(status.Awaited) == 0 && len(replaced) > 0
+		status.Awaited = append(status.Awaited, replaced...)
 	}
 	slices.Sort(status.Awaited)
 	status.Awaited = slices.Compact(status.Awaited)

@@ -112,7 +112,9 @@ func (s confirmationService) WaiveWitnesses(
 	ctx context.Context, request *peerpb.WaiveWitnessesRequest,
 ) (*peerpb.WaiveWitnessesResponse, error) {
 	nodes, status := transport.ConvertIDs[transport.NodeID](request.GetNodes()), s.host.GetConfirmationStatus()
-	if check := s.host.confirmation.config.ReviewWaiver; status.IsPending && check != nil {
+	if status.AwaitsOnlyReplacedMembers {
+		nodes = slices.DeleteFunc(nodes, func(node transport.NodeID) bool { return !slices.Contains(status.Awaited, node) })
+	} else if check := s.host.confirmation.config.ReviewWaiver; status.IsPending && check != nil {
 		if refusal := check(ctx); refusal != "" {
 			if len(status.Awaited) == 0 {
 				refusal = "" // The node needs no waiver, and must not keep one for later.
