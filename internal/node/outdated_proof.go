@@ -201,6 +201,11 @@ func (n *node) reviewWaiver(ctx context.Context) (refusal string) {
 	if isRefused {
 		return proof.describeWait(n.cluster.GetState(), n.host.GetConfirmationStatus().Awaited)
 	}
+	if witness := n.cluster.GetDiscoverer().FindLaterWitness(ctx); witness != nil {
+		return fmt.Sprintf("cannot be resumed, because node %[1]s at %[2]s has seen a later state of its data directory; "+
+			"bring back the absent nodes with the same data, or, to give up the later writes, stop %[1]s first",
+			witness.Name, witness.PeerAddress)
+	}
 	n.proof.isResumed.Store(true)
 	return ""
 }

@@ -217,21 +217,7 @@ func TestRetiredDirectoryReturnsWithItsLocalStamp(t *testing.T) {
 // H444
 func TestLaterNodeWaitsForAResetAfterARollbackOfTheCluster(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithRecords(t)
-	copied := c.copyCluster()
-	require.NoError(t, c.StartNodes())
-	later, err := c.AddNode()
-	require.NoError(t, err)
-	startNodes(t, later)
-	waitUntilNodesAreReady(t, later)
-	waitUntil(t, func(t *assert.CollectT) {
-		state, err := node.ReadClusterState(later.DataDirectory)
-		require.NoError(t, err)
-		require.Contains(t, slices.Concat(state.Shards[0].Members, state.Shards[len(state.Shards)-1].Members),
-			state.FindNodeByName(later.Name).ID)
-	})
-	c.putRecords("undone", 10)
-	c.Kill()
+	c, copied, later := killClusterWithLaterNode(t)
 	startNodes(t, later)
 	for i, process := range c.nodes {
 		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
@@ -300,4 +286,49 @@ func TestRollbackOfTheClusterResumesWithoutAReplacedMember(t *testing.T) {
 	requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
 	waitUntilNodesAreReady(t, running...)
 	require.Len(t, c.readVersions("a", 10), 10)
+}
+
+// killClusterWithLaterNode returns a killed cluster, and copies of its first three nodes from before later joined.
+func killClusterWithLaterNode(t *testing.T) (c, copied *testCluster, later *localcluster.Node) {
+	c = startClusterWithRecords(t)
+	copied = c.copyCluster()
+	require.NoError(t, c.StartNodes())
+	later, err := c.AddNode()
+	require.NoError(t, err)
+	startNodes(t, later)
+	waitUntilNodesAreReady(t, later)
+	waitUntil(t, func(t *assert.CollectT) {
+		state, err := node.ReadClusterState(later.DataDirectory)
+		require.NoError(t, err)
+		require.Contains(t, slices.Concat(state.Shards[0].Members, state.Shards[len(state.Shards)-1].Members),
+			state.FindNodeByName(later.Name).ID)
+	})
+	c.putRecords("undone", 10)
+	c.Kill()
+	return c, copied, later
+}
+
+// 693
+func TestResumeIsRefusedBesideAWitnessThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	c, copied, later := killClusterWithLaterNode(t)
+	restored := c.nodes[:2]
+	for i, process := range restored {
+		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
+	}
+	rebootNodes(t, restored[0], restored[1], later)
+	for _, process := range restored {
+		waitUntil(t, func(t *assert.CollectT) {
+			_, status := c.sendRequest("GET", process.GetURL("/v1/status"), "", "")
+			require.Contains(t, status, "is no member, and has newer metadata")
+		})
+	}
+	resume := []string{"resume", "--without", "n3", "--endpoints", restored[0].GRPCAddress}
+	requireFailure(t, "has seen a later state of its data directory", resume...)
+	c.requireUnavailable(restored[0])
+
+	later.Kill()
+	requireSuccess(t, resume...)
+	waitUntilNodesAreReady(t, restored...)
+	require.Len(t, c.connectTo(restored...).readVersions("a", 10), 10)
 }

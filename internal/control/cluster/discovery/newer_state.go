@@ -3,9 +3,11 @@ package discovery
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -16,6 +18,8 @@ type newerNode struct {
 	node    metadata.Node
 	version uint64
 	time    time.Time
+	// laterMembers are those of that state, including node, that this node's state lacks.
+	laterMembers []metadata.Node
 }
 
 // receiveState adopts the newer state of peer if that holds a replica. Otherwise a rollback of the
@@ -43,7 +47,8 @@ func (d *Discoverer) receiveState(ctx context.Context, peer metadata.Node, encod
 		}
 		return false, err
 	})
-	d.newerNode.Store(&newerNode{node: peer, version: offered.Version, time: time.Now()})
+	later := slices.DeleteFunc(offered.Nodes, func(node metadata.Node) bool { return own.FindNode(node.ID) != nil })
+	d.newerNode.Store(&newerNode{node: peer, version: offered.Version, time: time.Now(), laterMembers: later})
 	return nil
 }
 
@@ -80,4 +85,28 @@ func (d *Discoverer) ProbeNewerNode(ctx context.Context) string {
 		return ""
 	}
 	return contact.describe()
+}
+
+// FindLaterWitness returns a running node that this one does not know, and that remembers a stamp
+// which the Raft log lacks, or nil. Such a node proves a rollback, although the host ignores it.
+func (d *Discoverer) FindLaterWitness(ctx context.Context) *metadata.Node {
+	contact := d.findNewerNode()
+	if contact == nil {
+		return nil
+	}
+	var addresses []string
+	for _, node := range contact.laterMembers {
+		if node.PeerAddress != "" {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	hasLaterStamp := func(ctx context.Context, address string) (bool, error) {
+		connection := d.config.Transport.GetForeignConnection(address, d.member.GetIdentity().Incarnation.ID)
+		response, err := peerpb.NewRecoveryClient(connection).InspectSurvivor(ctx, &peerpb.InspectSurvivorRequest{})
+		stamp := response.GetWitnessedStamps()[uint64(d.config.Self.ID)]
+		witness := d.member.GetHost().GetWitness()
+		return stamp != nil && !witness.ContainsStamp(lineage.Stamp{Epoch: stamp.Epoch, Counter: stamp.Counter}), err
+	}
+	isWitness, _ := concurrent.CallInParallel(ctx, callTimeout, addresses, hasLaterStamp) // An error means no answer.
+	return metadata.FindElement(contact.laterMembers, func(node *metadata.Node) bool { return isWitness[node.PeerAddress] })
 }
