@@ -17,6 +17,7 @@
 `TestResumeUndoesTheStopForARecoveredCopy` ran `resume` beside the running copy. It now requires a refusal there, stops the copy as the manual says, and keeps its assertions.
 
 **Cost.** After a power loss of all nodes, a dead member whose replicas were re-created makes the cluster wait for `resume`, unless it was decommissioned. Release 0.6.0 served then.
+[H690](H690-power-loss-awaits-a-replaced-member.md) limits that to the cases in which a recovery is possible.
 
-**What remains.** Only a contact stops nodes that had decommissioned the survivor, because they must then serve without it. The same holds if the survivor was a spare,
-since the metadata does not show whether a spare ever had replicas.
+**What remains.** Only a contact stops nodes that had decommissioned the survivor, because they must then serve without it. Before the finalization, the same holds if the survivor was a spare,
+since the metadata does not yet show whether a spare ever had replicas.
