@@ -115,6 +115,10 @@ func (m *Manager) runControlStep(observed *liveness) {
 	replicasByShard[uint64(metadata.MetadataGroup)] = metadata.ListMetadataReplicas(responses)
 
 	m.updateInBackground("update the placement", func(state *metadata.State) error {
+		// A recovery may have shortened the logs, whose earlier reports would then outrank every later one.
+		if state.GetIncarnation().ID != polled.GetIncarnation().ID {
+			return nil
+		}
 		// state may be newer than the poll, which then does not show that any node can store it.
 		observed.outdatedStates.addNodesBelow(state.Version, responses, previouslyOutdated)
 		if state.Version == polled.Version {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
@@ -77,5 +79,34 @@ func TestRecoveryReachesASurvivorThatHasJustStarted(t *testing.T) {
 		c.nodes[1].start()
 		_, err = c.nodes[0].Recover(c.newContext(), request)
 		require.ErrorContains(t, err, "every shard and the metadata have a live majority")
+	})
+}
+
+// The lost nodes have applied more entries than the survivor, and the leader's update waits from before their loss.
+func TestReportsFromBeforeARecoveryAreDiscarded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 3).initialize()
+		c.waitUntilSettled()
+		survivor := c.waitForLeader()
+		lost := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == survivor })
+		synctest.Wait()
+		survivor.updateToken <- struct{}{}
+		report, err := lost[0].data.GetReport(c.newContext(), nil)
+		require.NoError(t, err)
+		for _, replica := range report.Replicas {
+			replica.Shard.AppliedIndex += 1000
+		}
+		lost[0].data.frozenReport.Store(report)
+		time.Sleep(survivor.config.PollInterval)
+		synctest.Wait()
+		lost[0].crash()
+		lost[1].crash()
+		require.NoError(t, survivor.recoverWithout(lost[0].self.Name, lost[1].self.Name))
+		<-survivor.updateToken
+		time.Sleep(5 * survivor.config.PollInterval)
+		for _, shard := range survivor.GetState().Shards {
+			require.Equal(t, []transport.NodeID{survivor.self.ID}, shard.Members, "shard %d", shard.ID)
+		}
 	})
 }
