@@ -3,6 +3,7 @@ package textindex
 import (
 	"unsafe"
 
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/index/textindex/postings"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -18,15 +19,34 @@ const (
 // EstimateSearchBytes returns the most memory that a reader of query allocates at present for Search. It needs no lock.
 func (x *Index) EstimateSearchBytes(query textquery.Query) int {
 	const bytesPerEntry, bytesPerSegment = 8, 128
-	segmentCount := int(x.openSegmentCount.Load())
-	return postings.EstimateEvaluatorBytes(query)*int(x.maxSegmentDocuments.Load()) + bytesPerSegment*segmentCount +
-		bytesPerEntry*min(maxPlannedEntries, segmentCount*query.CountTerms()) + (matchSampleSize+1)*bitmapBytes
+	segmentCount, documentCount := int(x.openSegmentCount.Load()), int(x.maxSegmentDocuments.Load())
+	return postings.EstimateEvaluatorBytes(query, documentCount, x.estimateCandidates(query, documentCount)) +
+		bytesPerSegment*segmentCount + bytesPerEntry*min(maxPlannedEntries, segmentCount*query.CountTerms()) +
+		(matchSampleSize+1)*bitmapBytes
+}
+
+// estimateCandidates returns the most documents that a step of query evaluates, which is at most documentCount.
+func (x *Index) estimateCandidates(query textquery.Query, documentCount int) int {
+	// A sample or the rows of a filter need no postings. The levels of a boost list up to a tenth more than those.
+	const maxUnlistedCount = (postings.MaxDocuments + 1) / 8
+	count := maxUnlistedCount
+	for _, clause := range query.Clauses {
+		for _, alternative := range clause {
+			for _, term := range alternative {
+				if count >= documentCount {
+					return documentCount
+				}
+				count += x.dictionary.CountReferences(term.Text) * 11 / 10
+			}
+		}
+	}
+	return min(count, documentCount)
 }
 
 // EstimateFilterBytes is EstimateSearchBytes for the methods of a rowtable.RestrictionReader.
 func (x *Index) EstimateFilterBytes(query textquery.Query) int {
 	const bytesPerRow = 5
-	return x.EstimateSearchBytes(query) + bytesPerRow*int(x.maxSegmentDocuments.Load()) +
+	return x.EstimateSearchBytes(query) + bytesPerRow*min(int(x.maxSegmentDocuments.Load()), rowtable.ScanRowsPerSlice) +
 		bitmapBytes*int(x.openSegmentCount.Load())
 }
 

@@ -68,8 +68,8 @@ func (e *Evaluator) requireTerms(terms termRange, minScore int) {
 }
 
 func (e *Evaluator) raiseBestScores() {
-	if missingCount := len(e.segment.rows) - len(e.bestScores); missingCount > 0 {
-		e.bestScores = append(e.bestScores, make([]int32, missingCount)...)
+	if len(e.bestScores) < len(e.segment.rows) {
+		clear(resizeBuffer(&e.bestScores, len(e.segment.rows)))
 	}
 	for i, document := range e.alternativeCandidates.documents {
 		e.bestScores[document] = max(e.bestScores[document], e.alternativeCandidates.scores[i])

@@ -22,6 +22,11 @@ var getPostingIndexes = sync.OnceValue(func() (indexes []uint16) {
 // candidateSet holds ascending documents of one segment, with their partial scores.
 type candidateSet struct {
 	documents, scores []int32
+	*listBuffers
+}
+
+// listBuffers are valid within one operation on a candidateSet, so the sets of an evaluator share them.
+type listBuffers struct {
 	// buffer holds the documents of a list, and impacts those that it has for the candidates.
 	buffer, impacts []uint16
 }

@@ -13,14 +13,16 @@ const (
 	prefetchedListBytes = 512
 )
 
-// EstimateEvaluatorBytes bounds the buffers that query needs for each document of a segment, including a quarter for
-// their growth.
-func EstimateEvaluatorBytes(query textquery.Query) int {
-	const candidateBytes, alternativeBytes = 15, 20
+// EstimateEvaluatorBytes bounds the buffers of query for segments of up to documentCount documents, of which one step
+// evaluates at most candidateCount.
+func EstimateEvaluatorBytes(query textquery.Query, documentCount, candidateCount int) int {
+	// candidateBytes includes one for the bitmaps and the allocator's rounding.
+	const candidateBytes, alternativeBytes, bestScoreBytes = 13, 8, 4
+	capacity := computeCapacity(min(documentCount, candidateCount))
 	if query.CountTerms() > len(query.Clauses) || query.Prefix != "" {
-		return candidateBytes + alternativeBytes
+		return (candidateBytes+alternativeBytes)*capacity + bestScoreBytes*computeCapacity(documentCount)
 	}
-	return candidateBytes
+	return candidateBytes * capacity
 }
 
 // termRange locates the terms of an alternative among all terms of the query.
@@ -57,7 +59,12 @@ type Evaluator struct {
 	clauseBitmap          Bitmap
 }
 
-var evaluators = sync.Pool{New: func() any { return new(Evaluator) }}
+var evaluators = sync.Pool{New: func() any { return allocateEvaluator() }}
+
+func allocateEvaluator() *Evaluator {
+	empty := candidateSet{listBuffers: new(listBuffers)}
+	return &Evaluator{candidates: empty, alternativeCandidates: empty}
+}
 
 // NewEvaluator takes a valid query. Close recycles the result.
 func NewEvaluator(query textquery.Query) *Evaluator {

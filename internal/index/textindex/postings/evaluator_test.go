@@ -96,3 +96,21 @@ func TestEvaluatorEqualsExhaustiveScoring(t *testing.T) {
 		})
 	}
 }
+
+func TestBuffersStayWithinTheirEstimate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	model := generateModel(random, MaxDocuments)
+	segment := buildSegment(t, newTestPool(t, 1<<30, 0), model, 0)
+	// The pool may return any evaluator, which has then served other queries.
+	for range 100 {
+		query, entries := generateQuery(random, segment)
+		e := NewEvaluator(query)
+		e.CollectCandidates(segment, entries, &summingSink{scores: make([]int, len(model))})
+		a, b := e.candidates, e.alternativeCandidates
+		size := 4*(cap(a.documents)+cap(a.scores)+cap(b.documents)+cap(b.scores)+cap(e.bestScores)) +
+			2*(cap(a.buffer)+cap(a.impacts)) + 8*(cap(e.passedBitmap)+cap(e.clauseBitmap))
+		require.Same(t, a.listBuffers, b.listBuffers)
+		require.LessOrEqual(t, size, EstimateEvaluatorBytes(textquery.Query{Prefix: "a"}, MaxDocuments, MaxDocuments))
+		e.Close()
+	}
+}

@@ -1,9 +1,6 @@
 package postings
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 const (
 	cacheLineBytes = 64
@@ -59,9 +56,15 @@ func selectKernels() kernelSet {
 	return portableKernels
 }
 
+// computeCapacity adds a quarter for growth, unless no segment can need that.
+func computeCapacity(length int) int { return max(length, min(length+length/4, MaxDocuments)) }
+
 // resizeBuffer gives buffer the length and returns it. Its content is undefined.
 func resizeBuffer[S ~[]T, T any](buffer *S, length int) S {
-	*buffer = slices.Grow((*buffer)[:0], length+spareElements)[:length]
+	if cap(*buffer) < length+spareElements {
+		*buffer = make(S, 0, computeCapacity(length)+spareElements)
+	}
+	*buffer = (*buffer)[:length]
 	return *buffer
 }
 

@@ -53,7 +53,7 @@ func runKernels(set kernelSet, seed uint64) map[string][]int {
 	documents, probes := generateDocuments[uint16](random, limit), generateDocuments[int32](random, limit)
 	impacts, weight := generateValues[uint8](random, len(documents), 1, 255), 1+random.IntN(bm25.MaxTermWeight)
 
-	var selected candidateSet
+	selected := candidateSet{listBuffers: new(listBuffers)}
 	selected.resizeTo(len(documents))
 	minImpact := []int{0, 1, 127, 128, 250, 255}[random.IntN(6)]
 	selected.truncateTo(set.selectPostings(documents, impacts, minImpact, weight, selected.documents, selected.scores))

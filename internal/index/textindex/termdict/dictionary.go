@@ -63,6 +63,9 @@ func New(budget *memory.Budget) (*Dictionary, error) {
 
 // Close releases the dictionary's memory.
 func (d *Dictionary) Close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.directory = nil
 	d.pages.Close()
 	d.terms.Close()
 }
@@ -254,6 +257,16 @@ func (d *Dictionary) FindID(term string) (id uint32, isPresent bool) {
 		return d.getID(at), true
 	}
 	return 0, false
+}
+
+// CountReferences returns the present number of references to term. It may overlap or follow Close.
+func (d *Dictionary) CountReferences(term string) int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if at, isPresent := d.findPosition([]byte(term)); isPresent {
+		return int(d.terms.Items[d.getID(at)].referenceCount &^ suspensionReference)
+	}
+	return 0
 }
 
 // AppendTerm appends the term of id, to which the caller holds a reference.

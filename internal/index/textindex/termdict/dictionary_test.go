@@ -188,3 +188,13 @@ func TestVisitSeesEveryUnchangedTermDuringWrites(t *testing.T) {
 	}
 	group.Wait()
 }
+
+func TestReferencesAreCountedUntilClose(t *testing.T) {
+	dictionary, _ := newTestDictionary(t, 1<<20)
+	_, err := acquireTerms(dictionary, "coat", "boot", "coat")
+	require.NoError(t, err)
+	require.Equal(t, 2, dictionary.CountReferences("coat"))
+	require.Zero(t, dictionary.CountReferences("hat"))
+	dictionary.Close()
+	require.Zero(t, dictionary.CountReferences("coat"))
+}
