@@ -63,6 +63,17 @@ in three alternating runs.
 | Hybrid | 3.8-4.1 | 3.8-4.4 |
 | Text with a prefix of two letters, in another run | 1.40-1.55 | 1.28-1.47 |
 
+Longer texts cost more, because a hybrid search now analyzes its vector candidates too. A model tester measured these ms of CPU time against release 0.6.0, in three alternating runs on a busy machine.
+
+| hybrid search | 0.6.0 | after |
+|---|---|---|
+| 40,000 records with descriptions of 300 words, 1 node | 5.7-8.5 | 9.6-11.0 |
+| 8,000 records with descriptions of 1,500 words, 3 nodes | 17.6-25.4 | 28.3-35.3 |
+
+## Mixed clusters
+
+While a node of 0.6.0 scans a shard, hybrid and prefix reads can still omit an edited record, at any coordinator. An upgraded coordinator's scores and distances are already of one version.
+
 ## Two leads that were no bugs
 
 **An int8 search beside a starved builder** was thought to stop after 8 times its first batch, and to return records whose embeddings had moved far away.
