@@ -12,3 +12,6 @@ Release 0.6.0 answered them.
 **Test.** `TestAnnouncedSchemaMayComeFromAnotherNode`.
 
 **Cost.** None while the schema is current. Such a request still waits for the next round of discovery, and is `UNAVAILABLE` if that takes over a second.
+
+**What remains.** With the fix, 2 of 11 runs still had `UNAVAILABLE`, for up to 4 s. Both followed a pause, probably because a buffered poll of the dead leader suspends discovery for 3 s.
+Running discovery whenever a newer schema is announced was not adopted: a node that has outlived a rollback also announces one, and its state might then spread while a leader exists.
