@@ -24,9 +24,8 @@ knows which. It says so by removing the checkpoint or omitting `--resume`. Every
 
 - An event that is later than the retention cannot be stopped without keeping a marker for every id that was ever deleted. No bounded disk holds those, so the retention is a setting.
 - A patch of only the changed columns cannot converge with one source version for each record, because a late patch does not say which of its columns a newer one has set. That needs a version for each field.
-- **Open:** an export has no delete markers, so after its import a late event creates a deleted record again. This can be fixed, and no code was written. Queries do not return markers, and
-  the three file formats have no row for one. A row that deletes would also let an import remove records, and other programs would read it as a record. Backup and restore keep the markers.
-  `e69_export_omits_delete_markers.py` shows it.
+- **Open:** an export has no delete markers, so after its import a late event creates a deleted record again.
+  [Every form of a marker that was tried](bugs/EXC-69-export-omits-delete-markers.md) breaks a program that reads exports, or is a new option.
 
 ## Files as people save them
 

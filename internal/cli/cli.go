@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // Exit statuses.
@@ -68,6 +69,8 @@ type commands struct {
 type streams struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	// corrections are those of the embeddings that the command has read.
+	corrections vector.Corrections
 }
 
 // Run runs one command line, without the program name, and returns the exit status.

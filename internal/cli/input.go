@@ -44,6 +44,10 @@ func (s *streams) readInput(name, source string) ([]byte, error) {
 	return data, nil
 }
 
+func (s *streams) newJSONInput(data []byte) jsonapi.Input {
+	return jsonapi.Input{Reader: bytes.NewReader(data), Corrections: &s.corrections}
+}
+
 // decodeBody decodes a command's optional BODY argument.
 func decodeBody[Request any](
 	streams *streams, source string, decode func(jsonapi.Input) (*Request, error),
@@ -55,15 +59,15 @@ func decodeBody[Request any](
 	if err != nil {
 		return nil, err
 	}
-	return decode(jsonapi.NewInput(data))
+	return decode(streams.newJSONInput(data))
 }
 
 // decodeMember decodes value as the member key of a patch's body.
-func decodeMember(key string, value []byte, expected string) (*lagboundv1.PatchRequest, error) {
+func decodeMember(streams *streams, key string, value []byte, expected string) (*lagboundv1.PatchRequest, error) {
 	if !json.Valid(value) {
 		return nil, newInvalidArgument("--%s is %.64q, expected %s", key, value, expected)
 	}
-	return jsonapi.DecodePatchRequest(jsonapi.NewInput(fmt.Appendf(nil, "{%q:%s}", key, value)))
+	return jsonapi.DecodePatchRequest(streams.newJSONInput(fmt.Appendf(nil, "{%q:%s}", key, value)))
 }
 
 // readEmbedding decodes --embedding, whose brackets are optional. null gives nil.
@@ -75,7 +79,7 @@ func readEmbedding(streams *streams, source string) ([]float32, error) {
 	if data[0] != '[' && string(data) != "null" {
 		data = fmt.Appendf(nil, "[%s]", data)
 	}
-	patch, err := decodeMember("embedding", data, "comma-separated numbers, such as 0.12,-0.03")
+	patch, err := decodeMember(streams, "embedding", data, "comma-separated numbers, such as 0.12,-0.03")
 	return patch.GetEmbedding(), err
 }
 
@@ -85,6 +89,6 @@ func readPayload(streams *streams, source string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	patch, err := decodeMember("payload", data, `JSON, such as {"title": "Trail runners"}`)
+	patch, err := decodeMember(streams, "payload", data, `JSON, such as {"title": "Trail runners"}`)
 	return patch.GetPayload(), err
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
@@ -44,7 +45,9 @@ func (c *patchCommand) Run(ctx context.Context, streams *streams) error {
 	if err := clearFields(request.Fields, c.ClearField); err != nil {
 		return err
 	}
-	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Patch, request)
+	response, err := sendCorrected(ctx, &c.clientFlags, request, streams.corrections, func() (*lagboundv1.PatchResponse, error) {
+		return callCluster(ctx, &c.clientFlags, (*client.Client).Patch, request)
+	})
 	if err != nil {
 		return err
 	}

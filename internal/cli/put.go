@@ -32,10 +32,12 @@ func (c *putCommand) Run(ctx context.Context, streams *streams) error {
 	}
 	// As in JSON, null removes the default embedding only beside a named one.
 	isNulled := change.ClearEmbedding && (&lagboundv1.Operation{Embeddings: change.Embeddings}).CarriesNamedEmbedding()
-	response, err := callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
-		Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Embeddings: change.Embeddings, Payload: change.Payload,
-		IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey, SourceVersion: change.SourceVersion,
-		ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding || isNulled,
+	response, err := sendCorrected(ctx, &c.clientFlags, change, streams.corrections, func() (*lagboundv1.PutResponse, error) {
+		return callCluster(ctx, &c.clientFlags, (*client.Client).Put, &lagboundv1.PutRequest{
+			Id: change.Id, Fields: change.Fields, Embedding: change.Embedding, Embeddings: change.Embeddings,
+			Payload: change.Payload, IfVersion: change.IfVersion, IdempotencyKey: change.IdempotencyKey,
+			SourceVersion: change.SourceVersion, ClearEmbedding: c.ClearEmbedding || body.ClearEmbedding || isNulled,
+		})
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -36,6 +37,8 @@ type dispatcher struct {
 	logicalTypes    record.LogicalTypeTable
 	embeddingSerial uint32
 	isLookup        bool
+	// corrections are applied when the operations are encoded.
+	corrections vector.Corrections
 }
 
 // attempt is the retry state of a set of operations.

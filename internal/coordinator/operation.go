@@ -6,6 +6,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -59,7 +60,9 @@ var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncode
 
 // encodeOperations validates messages. An invalid one gets its error, and the
 // others are encoded into one buffer of about size bytes.
-func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
+func encodeOperations(
+	schema *record.Schema, messages []*lagboundv1.Operation, corrections vector.Corrections, size int,
+) []operation {
 	encoder := encoderPool.Get().(*request.OperationEncoder)
 	defer encoderPool.Put(encoder)
 	operations := make([]operation, len(messages))
@@ -72,7 +75,7 @@ func encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, s
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}
 		latest[key] = current
-		encoded, err := encoder.Append(buffer, schema, key, message)
+		encoded, err := encoder.Append(buffer, schema, key, request.CorrectEmbeddings(schema, message, corrections))
 		if err != nil {
 			current.fail(apierror.From(err, apierror.InvalidArgument))
 			continue

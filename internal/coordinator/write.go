@@ -9,6 +9,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
@@ -48,6 +49,9 @@ func (c *Coordinator) applyOperations(
 	dispatcher := dispatcher{
 		router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic,
 		logDeadline: time.Now().Add(writeLifetime), leaderClocks: &c.leaderClocks, callSize: &c.callSize,
+	}
+	if table.State.IsActive(version.NearestFloat16) {
+		dispatcher.corrections = request.GetCorrections(ctx)
 	}
 	// logDeadline covers any later pause, and this check any since the server's own.
 	if err := inflight.CheckSocket(ctx); err != nil {

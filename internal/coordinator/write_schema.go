@@ -9,7 +9,10 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/retry"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/base/version"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
 // setSchema describes to the leaders the schema that has encoded the operations.
@@ -22,7 +25,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 	ctx context.Context, d *dispatcher, messages []*lagboundv1.Operation, size int,
 ) []operation {
 	schema := c.cluster.GetState().Schema
-	operations := encodeOperations(schema, messages, size)
+	operations := encodeOperations(schema, messages, d.corrections, size)
 	d.setSchema(schema)
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
@@ -36,7 +39,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 			}
 		}
 	} else if current.Version != schema.Version {
-		operations = encodeOperations(current, messages, size)
+		operations = encodeOperations(current, messages, d.corrections, size)
 		d.setSchema(current)
 	}
 	return operations
@@ -61,7 +64,7 @@ func selectFailures(operations []operation, isSelected func(*apierror.Error) boo
 func (d *dispatcher) repeatOperations(
 	ctx context.Context, schema *record.Schema, operations []operation, indexes []int, messages []*lagboundv1.Operation, size int,
 ) []operation {
-	repeated := encodeOperations(schema, messages, size)
+	repeated := encodeOperations(schema, messages, d.corrections, size)
 	var pending []*operation
 	for i := range repeated {
 		if _, isSelected := slices.BinarySearch(indexes, i); !isSelected || operations[i].mayBeApplied {
@@ -109,22 +112,57 @@ func mayDependOnEmbeddings(err *apierror.Error) bool {
 		(err.DependsOnSchema || err.Reason == lagboundv1.ErrorReason_ERROR_REASON_KEY_REUSED)
 }
 
+// encoding is what determines the fingerprints of a request's operations.
+type encoding struct {
+	schema      *record.Schema
+	corrections vector.Corrections
+}
+
+// listOtherEncodings returns those that an earlier attempt of the request may have had. d describes this attempt.
+func (d *dispatcher) listOtherEncodings(state *metadata.State, corrections vector.Corrections) (encodings []encoding) {
+	if len(corrections) > 0 && d.corrections == nil {
+		encodings = append(encodings, encoding{state.Schema, corrections})
+	} else if len(corrections) > 0 {
+		encodings = append(encodings, encoding{state.Schema, nil})
+	}
+	for _, schema := range state.ListFormerSchemas(time.Now()) {
+		if encodings = append(encodings, encoding{schema, corrections}); len(corrections) > 0 {
+			encodings = append(encodings, encoding{schema, nil})
+		}
+	}
+	return encodings
+}
+
 // lookUpFormerEncodings gives a failed operation its saved result, if its idempotency key has applied it under the
-// embeddings that the schema had until recently.
+// embeddings that the schema had until recently, or on the other side of the activation of version.NearestFloat16.
 func (c *Coordinator) lookUpFormerEncodings(
 	ctx context.Context, d *dispatcher, operations []operation, messages []*lagboundv1.Operation, size int,
 ) []operation {
-	state := c.cluster.GetState()
-	if d.idempotencyKey == nil || len(state.FormerEmbeddings) == 0 || !state.IsActive(version.ResultLookups) {
+	state, corrections := c.cluster.GetState(), request.GetCorrections(ctx)
+	if d.idempotencyKey == nil || len(state.FormerEmbeddings)+len(corrections) == 0 {
 		return operations
 	}
 	failed := selectFailures(operations, mayDependOnEmbeddings)
 	if len(failed) == 0 {
 		return operations
 	}
+	// The node that took an earlier attempt may have learned of the finalization sooner.
+	if len(corrections) > 0 && !state.IsActive(version.NearestFloat16) {
+		if _, err := c.refreshSchema(ctx, operations[failed[0]].err); err != nil {
+			for _, i := range failed {
+				operations[i].err = apierror.From(err, apierror.Unavailable)
+			}
+			return operations
+		}
+		state = c.cluster.GetState()
+	}
+	if !state.IsActive(version.ResultLookups) {
+		return operations
+	}
 	d.isLookup = true
-	for _, schema := range state.ListFormerSchemas(time.Now()) {
-		lookups := d.repeatOperations(ctx, schema, operations, failed, messages, size)
+	for _, other := range d.listOtherEncodings(state, corrections) {
+		d.corrections = other.corrections
+		lookups := d.repeatOperations(ctx, other.schema, operations, failed, messages, size)
 		failed = slices.DeleteFunc(failed, func(i int) bool {
 			if err := lookups[i].err; err == nil {
 				operations[i] = lookups[i]

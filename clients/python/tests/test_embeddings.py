@@ -78,3 +78,25 @@ def test_embeddings_are_packed_once_the_cluster_has_accepted_that(
         assert stored.tobytes() == np.asarray(embedding, np.float32).tobytes()
     with pytest.raises(InvalidArgumentError, match=r"embedding\[1\] is nan"):
         client.put("a", embedding=[0, np.nan, 0, 0])
+
+
+def test_values_near_every_float16_midpoint_are_rounded_once(client: Client) -> None:
+    finite = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float64)
+    midpoints = (finite + np.append(finite[1:], finite[-1])).reshape(-1, 1024) / 2
+    midpoints = np.concatenate([midpoints, -midpoints])
+    client.add_embedding("half", 1024, metric="l2", element_type="float16")
+    client.add_embedding("single", 1024, metric="l2")
+    ids = [str(index) for index in range(len(midpoints))]
+    # The first call sends float32 as text, and the third in base64.
+    for matrix in (
+        midpoints.astype(np.float32),
+        np.nextafter(midpoints, -np.inf),
+        midpoints.astype(np.float32),
+        np.nextafter(midpoints, np.inf).tolist(),
+        midpoints,
+    ):
+        client.put_many(ids, named_embeddings={"half": matrix, "single": matrix})
+        for record, row in zip(client.read(ids, with_embedding=True), matrix, strict=True):
+            assert record is not None
+            for name, dtype in ("half", np.float16), ("single", np.float32):
+                np.testing.assert_array_equal(record.embeddings[name], np.asarray(row, dtype))

@@ -12,6 +12,9 @@ var (
 	// ResultLookups asks a leader for a write's saved results, which the previous release would take for a write.
 	ResultLookups = Feature{"lookups of saved results", Current}
 
+	// NearestFloat16 rounds a decimal to float16 once, which changes the fingerprint of some writes.
+	NearestFloat16 = Feature{"the nearest float16 of a decimal", Current}
+
 	// TextAnalyzers gives a text index an analyzer of version 2.
 	TextAnalyzers = Feature{"text analyzers of version 2", Current}
 

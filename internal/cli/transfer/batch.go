@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/cli/transfer/rowformat"
@@ -107,8 +108,9 @@ func (r *batchReader) readBatch() *batch {
 		result.rowCount++
 		result.end.Position = row.Position
 		r.encoded = binary.AppendVarint(r.encoded[:0], row.Position)
+		var corrected *lagboundv1.Operation
 		if row.Err == nil {
-			r.encoded, row.Err = r.encoder.Append(r.encoded, r.schema, record.Key{}, row.Operation)
+			corrected, row.Err = r.encodeRow(row.Row)
 		}
 		r.digest.Write(r.encoded)
 		if row.Err != nil {
@@ -117,7 +119,10 @@ func (r *batchReader) readBatch() *batch {
 			})
 			continue
 		}
-		added := &update{operation: row.Operation, position: row.Position, outcome: outcomeNotApplied}
+		added := &update{operation: corrected, position: row.Position, outcome: outcomeNotApplied}
+		if corrected != row.Operation {
+			added.uncorrected = row.Operation
+		}
 		if r.input.mergesPayload {
 			added.payloadMembers = row.Operation.Payload
 		}
@@ -126,6 +131,16 @@ func (r *batchReader) readBatch() *batch {
 	r.rowCount += result.rowCount
 	result.end.RowCount, result.end.Digest, result.fraction = r.rowCount, r.digest.Sum(nil), r.input.getFraction(r.rowCount)
 	return result
+}
+
+// encodeRow validates row, appends it to r.encoded, and returns the operation to send. The digest in checkpoints and
+// idempotency keys is the same in every release, so it covers the uncorrected operation if that is valid.
+func (r *batchReader) encodeRow(row rowformat.Row) (corrected *lagboundv1.Operation, err error) {
+	corrected = request.CorrectEmbeddings(r.schema, row.Operation, row.Corrections)
+	if r.encoded, err = r.encoder.Append(r.encoded, r.schema, record.Key{}, row.Operation); err != nil && corrected != row.Operation {
+		r.encoded, err = r.encoder.Append(r.encoded, r.schema, record.Key{}, corrected)
+	}
+	return corrected, err
 }
 
 // countSkippedRows returns the number of rows that their source version has kept from applying.

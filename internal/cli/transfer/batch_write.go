@@ -41,7 +41,9 @@ const abandonedCause = "an interrupted run may have imported this row, and anoth
 // update is a valid row, or the result of combineRows.
 type update struct {
 	operation *lagboundv1.Operation
-	position  int64
+	// uncorrected is the row before request.CorrectEmbeddings, or nil if that changed nothing.
+	uncorrected *lagboundv1.Operation
+	position    int64
 	// payloadMembers is the JSON object to merge into the stored payload, or empty.
 	payloadMembers string
 	// rejectionCause is set with outcomeRejected.

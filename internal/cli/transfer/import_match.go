@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,7 +36,19 @@ func verifySkipped(ctx context.Context, cluster Cluster, schema *record.Schema, 
 }
 
 // matchesRecord reports whether updates, applied in order, would leave stored as it is. That is nil for an absent record.
+// The record may hold the uncorrected values, as releases before 0.7.0 stored them.
 func matchesRecord(schema *record.Schema, updates []*update, stored *lagboundv1.Record) bool {
+	if matchesExactly(schema, updates, stored) {
+		return true
+	}
+	uncorrected := make([]*update, len(updates))
+	for index, row := range updates {
+		uncorrected[index] = &update{operation: cmp.Or(row.uncorrected, row.operation), payloadMembers: row.payloadMembers}
+	}
+	return matchesExactly(schema, uncorrected, stored)
+}
+
+func matchesExactly(schema *record.Schema, updates []*update, stored *lagboundv1.Record) bool {
 	if stored == nil {
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/callstart"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/coordinator/inflight"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/coordinator/spill"
@@ -41,6 +42,8 @@ type exchange struct {
 	// requests is nil until the route is known.
 	requests *metrics.Requests
 	body     bodyReader
+	// corrections are those of the embeddings in the body.
+	corrections vector.Corrections
 	// errorStatus, if not 0, overrides the status that the error's code implies.
 	errorStatus int
 }
@@ -56,7 +59,7 @@ func (e *exchange) protectConnection() {
 
 // newCallContext returns the context of the service's call, in which a read may spill.
 func (e *exchange) newCallContext() context.Context {
-	ctx := inflight.WithReservation(e.ctx, e.reservation)
+	ctx := request.WithCorrections(inflight.WithReservation(e.ctx, e.reservation), e.corrections)
 	ctx = callstart.WithHeader(ctx, e.request.Header.Values(lagboundv1.CallStartHeader))
 	if e.class == inflight.Control {
 		ctx = request.WithAdminKeys(ctx, e.request.Header.Values(lagboundv1.IdempotencyKeyHeader))
@@ -102,7 +105,7 @@ func decodeBody[T any](e *exchange, decode func(jsonapi.Input) (T, error)) (resu
 	}
 	transfer := e.limiter.StartTransfer(func(*inflight.Transfer) { e.setReadDeadline(0) })
 	e.body = bodyReader{exchange: e, transfer: transfer}
-	result, err = decode(jsonapi.Input{Reader: &e.body, Charge: e.reservation.Charge})
+	result, err = decode(jsonapi.Input{Reader: &e.body, Charge: e.reservation.Charge, Corrections: &e.corrections})
 	if e.body.isTimedOut = transfer.Stop(); e.body.isTimedOut {
 		return result, transfer.NewTimeoutError()
 	}

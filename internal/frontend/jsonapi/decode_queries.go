@@ -132,6 +132,7 @@ func DecodeCountRequest(input Input) (*lagboundv1.CountRequest, error) {
 
 // DecodeSearchRequest decodes the body of a search.
 func DecodeSearchRequest(input Input) (*lagboundv1.SearchRequest, error) {
+	input.Corrections = nil // A query is not rounded to float16.
 	return decode(input, func(d *decoder, request *lagboundv1.SearchRequest) error {
 		var options queryOptions
 		err := d.readOptions(searchKeys, func(key string) (err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const maxQuotedBytes = 64
@@ -27,6 +28,8 @@ type decoder struct {
 	tokens     jsontext.Decoder
 	source     source
 	chargeFunc func(int64) error
+	// corrections is Input.Corrections.
+	corrections *vector.Corrections
 	// chargedBytes is the sum that chargeFunc has received.
 	chargedBytes int
 	fatalError   error
@@ -49,6 +52,7 @@ func decode[T any](input Input, read func(*decoder, *T) error) (*T, error) {
 	d := decoderPool.Get().(*decoder)
 	defer d.release()
 	d.chargeFunc, d.chargedBytes, d.fatalError, d.skipsLongValues = input.Charge, 0, nil, false
+	d.corrections = input.Corrections
 	d.source.reset(d, input.Reader)
 	d.resetTokenizer()
 
@@ -80,7 +84,7 @@ func (d *decoder) resetTokenizer() {
 
 func (d *decoder) release() {
 	if d.source.peakBufferedBytes <= maxPooledValueBytes {
-		d.source, d.chargeFunc = source{}, nil
+		d.source, d.chargeFunc, d.corrections = source{}, nil, nil
 		decoderPool.Put(d)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const (
@@ -38,6 +39,8 @@ type Input struct {
 	// Charge, if not nil, receives the heap size of each part of the decoded
 	// message. An error from it, or a total above record.MaxDecodedRequestBytes, ends the decoding.
 	Charge func(size int64) error
+	// Corrections, if not nil, receives those of the embeddings that are arrays of numbers.
+	Corrections *vector.Corrections
 	// isRequired makes an empty document an error.
 	isRequired bool
 }

@@ -2,7 +2,6 @@ package jsonapi
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
@@ -68,9 +67,10 @@ func (d *decoder) readUntokenizedEmbedding() (_ []float32, isRead bool, _ error)
 	if d.floats, length = vector.AppendJSONElements(d.floats[:0], text); length == 0 {
 		return nil, false, nil
 	}
+	values, heapBytes := d.copyEmbedding(text[:length])
 	s.prefix, s.discardedBytes = s.prefix[length-1:], s.discardedBytes+int64(length-1)
 	if _, err := d.tokens.ReadValue(); err != nil {
 		return nil, true, d.abort(err)
 	}
-	return slices.Clone(d.floats), true, d.charge(4 * len(d.floats))
+	return values, true, d.charge(heapBytes)
 }

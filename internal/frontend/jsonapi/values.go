@@ -183,7 +183,19 @@ func (d *decoder) readEmbedding() ([]float32, error) {
 	if d.floats, length = vector.AppendJSONArray(d.floats[:0], text); length == 0 {
 		return nil, d.newEmbeddingError(bytes.TrimSpace(text[1 : len(text)-1]))
 	}
-	return slices.Clone(d.floats), d.charge(4 * len(d.floats))
+	values, heapBytes := d.copyEmbedding(text)
+	return values, d.charge(heapBytes)
+}
+
+// copyEmbedding returns a copy of d.floats, which were parsed from text, and the heap size of it and its correction.
+func (d *decoder) copyEmbedding(text []byte) (values []float32, heapBytes int) {
+	values = slices.Clone(d.floats)
+	if d.corrections != nil {
+		if vector.AddDecimals(d.corrections, values, text); d.corrections.Find(values) != nil {
+			return values, 8*len(values) + embeddingHeapBytes
+		}
+	}
+	return values, 4 * len(values)
 }
 
 // newEmbeddingError describes the elements of a valid JSON array, of which only d.floats could be parsed.

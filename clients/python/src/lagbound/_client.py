@@ -47,6 +47,7 @@ from lagbound._values import (
     convert_ids,
     encode_members,
     is_unread_embedding,
+    narrow_embedding,
     reject_table,
 )
 from lagbound._writer import MAX_BATCH_SIZE, Writer
@@ -396,7 +397,9 @@ class Client(Updates):
             raise InvalidArgumentError(f"group_limit is {group_limit}, which requires group_by")
         response = self._post(
             "/v1/search",
-            embedding=None if embedding is None else convert_embeddings("embedding", embedding, 1),
+            embedding=None
+            if embedding is None
+            else narrow_embedding(convert_embeddings("embedding", embedding, 1)),
             text=text,
             like_id=like_id,
             using=using,

@@ -31,7 +31,7 @@ Metric: TypeAlias = Literal["cosine", "l2", "dot"]
 ElementType: TypeAlias = Literal["float32", "float16"]
 Filter: TypeAlias = Mapping[str, object]
 Consistency: TypeAlias = Literal["bounded", "strong"]
-FloatArray: TypeAlias = NDArray[np.float32 | np.float16]
+FloatArray: TypeAlias = NDArray[np.floating]
 Ids: TypeAlias = Iterable[str] | NDArray[np.str_]
 
 _SCALAR_TYPES = (str, int, float, np.integer, np.floating, np.bool_)
@@ -295,7 +295,10 @@ def encode_members(**members: object) -> bytes:
 
 
 def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> FloatArray:
-    """Return `values` as a contiguous float32 or float16 array. The cluster checks the elements."""
+    """Return `values` as a contiguous array of floats. The cluster checks the elements.
+
+    The dtype is float32 or float16, unless that of `values` is wider.
+    """
     if type(values) is np.ndarray and values.dtype in _PACKED_TYPES and values.ndim == axis_count:
         return np.ascontiguousarray(values)
     rows = values if axis_count == 2 and isinstance(values, Sequence) else ()
@@ -311,12 +314,42 @@ def convert_embeddings(name: str, values: ArrayLike, axis_count: int) -> FloatAr
             f"{name} has shape {array.shape} and dtype {array.dtype}, "
             f"expected numbers in the shape {expected_shape}"
         )
-    return np.ascontiguousarray(array, dtype=_PACKED_TYPES[0])
+    is_wide = array.dtype.kind == "f" and array.itemsize > _PACKED_TYPES[0].itemsize
+    return np.ascontiguousarray(array, dtype=None if is_wide else _PACKED_TYPES[0])
+
+
+def narrow_embedding(array: FloatArray) -> FloatArray:
+    """Round a result of `convert_embeddings` to float32 if it is wider."""
+    return array if array.dtype in _PACKED_TYPES else array.astype(_PACKED_TYPES[0])
+
+
+def _encode_midpoints(source: FloatArray, rounded: FloatArray) -> orjson.Fragment | None:
+    """Return a JSON array if `rounded`, the float32 of `source`, could miss its nearest float16.
+
+    That takes a float32 midway between two float16 values. Its number in the array has the same
+    float32, but lies on the side of `source`. The node, which has the element type, uses either.
+    """
+    # Such a float32 has at most 12 significant bits.
+    (indexes,) = ((rounded.view("<u4") & 0xFFF) == 0).nonzero()
+    if not indexes.size:
+        return None
+    with np.errstate(all="ignore"):
+        nearest = source[indexes].astype(np.float64).astype(np.float16)
+        indexes = indexes[nearest != rounded[indexes].astype(np.float16)]
+    if not indexes.size or not np.isfinite(rounded).all():
+        return None
+    numbers = rounded.astype(np.float64)
+    midpoints = numbers[indexes]
+    numbers[indexes] += np.copysign(midpoints * 2**-30, source[indexes] - midpoints)
+    return orjson.Fragment(_encode_value(numbers))
 
 
 def encode_embedding(name: str, values: ArrayLike, is_packed: bool) -> object:
     """Convert one embedding for `encode_json`, with `is_packed` to its bytes in base64."""
-    array = convert_embeddings(name, values, 1)
+    source = convert_embeddings(name, values, 1)
+    array = narrow_embedding(source)
+    if array is not source and (numbers := _encode_midpoints(source, array)) is not None:
+        return numbers
     # The array's form has the errors for an empty embedding, and for NaN and infinity.
     if not is_packed or not array.size or not np.isfinite(array).all():
         return array

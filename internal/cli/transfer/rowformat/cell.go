@@ -36,6 +36,7 @@ type rowBuilder struct {
 	hasNullEmbedding bool
 	// missingColumns are those whose cells are empty or null.
 	missingColumns []column
+	corrections    vector.Corrections
 	err            error
 }
 
@@ -84,7 +85,10 @@ func (b *rowBuilder) setCell(destination column, value cell) {
 		b.operation.SourceVersion, err = parseSourceVersion(value.text)
 	case embeddingRole:
 		var values []float32
-		values, err = parseEmbedding(value.text)
+		if values, err = parseEmbedding(value.text); err == nil {
+			numbers, _ := cutBrackets(strings.TrimSpace(value.text))
+			vector.AddDecimals(&b.corrections, values, numbers)
+		}
 		b.setEmbedding(destination, values)
 	case payloadRole:
 		b.operation.Payload = value.text
@@ -161,7 +165,7 @@ func (b *rowBuilder) buildRow(position int64) Row {
 	if len(b.operation.Embedding) == 0 && (hasNamed && b.hasNullEmbedding || !hasNamed && b.clearsEmbedding) {
 		b.operation.ClearEmbedding = true
 	}
-	return Row{Position: position, Operation: b.operation, Err: b.err}
+	return Row{Position: position, Operation: b.operation, Corrections: b.corrections, Err: b.err}
 }
 
 func appendQuoted(buffer []byte, text string) []byte {

@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 // Format names a file format.
@@ -56,6 +57,8 @@ type Row struct {
 	Position int64
 	// Operation is a put or patch whose values have the schema's types. It is valid only if Err is nil.
 	Operation *lagboundv1.Operation
+	// Corrections are those of the embeddings in Operation, to which they are not applied.
+	Corrections vector.Corrections
 	// Err says why this row cannot be decoded. Later rows are still readable.
 	Err error
 	// LacksLineBreak says that only the end of the input ends this CSV row, so it may be a prefix of another.

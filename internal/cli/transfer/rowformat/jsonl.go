@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
 )
 
@@ -282,6 +283,7 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 	}
 	r.filled = append(r.filled, destination)
 	if destination.role == embeddingRole && member.numbers != nil {
+		vector.AddDecimals(&builder.corrections, member.numbers, member.value)
 		builder.setEmbedding(destination, member.numbers)
 	} else {
 		builder.setJSON(destination, member.value)

@@ -487,5 +487,10 @@ func (c *parquetColumn) setEmbedding(builder *rowBuilder, values []parquet.Value
 			builder.setError(fmt.Errorf("%s[%d] is null, expected a number", c.name, index))
 		}
 	}
+	if values[0].Kind() == parquet.Double && builder.err == nil {
+		for index := range values {
+			builder.corrections.AddNumber(embedding, index, values[index].Double())
+		}
+	}
 	builder.setEmbedding(c.column, embedding)
 }
