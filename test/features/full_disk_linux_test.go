@@ -237,3 +237,35 @@ func TestRemediesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 		})
 	}
 }
+
+// H700
+func TestPurgeFreesSpaceAfterRootHasUsedAPartOfItsShare(t *testing.T) {
+	t.Parallel()
+	for name, isStopped := range map[string]bool{"running node": false, "stopped node": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, random := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes), rand.New(rand.NewPCG(45, 700))
+			for range 50 {
+				require.True(t, c.tryPuts("blobs", 200, random))
+			}
+			c.waitUntil("the reserve is complete", func() bool {
+				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
+				return len(files) >= 60
+			})
+			if isStopped {
+				c.Kill()
+			}
+			const deficitBytes = 4 << 20
+			output, err := exec.Command("sh", "-ec", fmt.Sprintf(`fallocate -l $(($(stat -f -c '%%a * %%S' "$0") + %d)) "$0/other/file"`,
+				deficitBytes), c.mountPoint).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			if isStopped {
+				c.restartNode()
+			}
+			c.waitUntil("creates are refused", func() bool { return !c.tryPuts("short texts", 1, random) })
+			// Every segment keeps live records, so only the cleaner's copies free space.
+			c.requireSuccess(`purge --wait --filter {"price":{"gte":20}}`)
+			c.waitUntil("a create succeeds", func() bool { return c.tryPuts("short texts", 1, random) })
+		})
+	}
+}

@@ -101,6 +101,9 @@ type Budget struct {
 	// and do not become available. lostBytes is the most that root has used since the disk last had available
 	// bytes, or the disk's size if that is unknown.
 	rootShareBytes, lostBytes atomic.Int64
+	// Only adjustReserve uses these two.
+	deficits      deficitHistory
+	hasSavedShare bool
 	// replacedFiles holds the names of the results of keepReplacedFile.
 	replacedFiles sync.Map
 	// measuredAt is the time of the last measureUsage, in Unix nanoseconds.
@@ -115,6 +118,7 @@ type Budget struct {
 func Open(fs vfs.FS, root string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, root: root, logger: logger, reserve: reserve{fs: fs, directory: fs.PathJoin(root, reserveName)}}
 	b.isRoot = os.Geteuid() == 0
+	b.loadRootShare()
 	b.reserve.adoptFiles()
 	return b
 }
@@ -291,6 +295,8 @@ func (b *Budget) MaintainReserve(ctx context.Context, getUsedBytes func() int64)
 // adjustReserve creates or deletes reserve files. A lack of space is not an error.
 func (b *Budget) adjustReserve(usedBytes int64) error {
 	b.usedBytes.Store(usedBytes)
+	defer b.saveRootShare()
+	b.refillRootShare()
 	for !b.isOverstated.Load() && !b.losesFreedSpace() &&
 		b.reserve.heldBytes.Load() > b.getHeldTarget(b.measureUsage())+maxReserveFileBytes {
 		b.reserve.releaseFile()
@@ -340,9 +346,10 @@ func (b *Budget) recordRefusal(err error) usage {
 }
 
 // recordLoss compares the usage before the release of a reserve file with that at the next refusal. After a start on
-// a full disk, only that shows that root has used its share.
+// a full disk, only that shows that root has used its share, if the saved share is absent or too small.
 func (b *Budget) recordLoss(before, after usage) {
-	if b.rootShareBytes.Load() == 0 && after.reportedBytes == 0 && after.freeBytes-before.freeBytes >= minReserveFileBytes/2 {
+	isAboveShare := b.rootShareBytes.Load() == 0 || before.freeBytes > b.rootShareBytes.Load()+refusalSlackBytes
+	if isAboveShare && after.reportedBytes == 0 && after.freeBytes-before.freeBytes >= minReserveFileBytes/2 {
 		b.raiseLostBytes(after.totalBytes)
 	}
 }
