@@ -186,11 +186,8 @@ func (c *Coordinator) sealShards(ctx context.Context, restore metadata.Restore) 
 // clearDeleteMarkers removes the markers from before restore, also in the shards that get no record.
 // A shard does so at the first command that has the restore's floor and limit.
 func (c *Coordinator) clearDeleteMarkers(ctx context.Context, restore metadata.Restore) error {
-	totals, err := c.readShardTotals(ctx)
-	if err == nil && totals.HasDeleteMarkers {
-		template := &peerpb.RestoreRequest{VersionFloor: restore.VersionFloor, VersionLimit: getVersionLimit(restore)}
-		_, err = c.stepRestore(ctx, record.FullRange, template, nil)
-	}
+	template := &peerpb.RestoreRequest{VersionFloor: restore.VersionFloor, VersionLimit: getVersionLimit(restore)}
+	_, err := c.stepRestore(ctx, record.FullRange, template, nil)
 	return err
 }
 

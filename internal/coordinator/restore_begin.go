@@ -20,7 +20,7 @@ const livenessTimeout = 500 * time.Millisecond
 
 // BeginRestore reserves an empty cluster for one backup, or reports how far the
 // restore of that backup is. It succeeds only once every node refuses reads and writes.
-// The cluster adopts the text settings that it lacks.
+// The cluster adopts the text settings that it lacks, and the version of the backup's analyzer.
 // It completes a FinishRestore that was interrupted after its comparison.
 func (c *Coordinator) BeginRestore(
 	ctx context.Context, message *lagboundv1.BeginRestoreRequest,
@@ -90,13 +90,15 @@ func (c *Coordinator) BeginRestore(
 	if err := c.publishRestore(ctx, metadata.ReservationTimeout); err != nil {
 		return nil, err
 	}
-	if err := c.clearDeleteMarkers(ctx, restore); err != nil {
-		return nil, err
+	totals, err := c.readShardTotals(ctx)
+	if err == nil && totals.HasDeleteMarkers {
+		err = c.clearDeleteMarkers(ctx, restore)
 	}
-	if message.Schema.GetText() != nil || len(message.Schema.GetFieldOptions()) > 0 {
-		if err := c.schemaChanges.AdoptTextSettings(ctx, message.Schema); err != nil {
-			return nil, err
-		}
+	if err == nil {
+		err = c.schemaChanges.AdoptTextSettings(ctx, message.Schema, totals.RecordCount == 0)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return &lagboundv1.BeginRestoreResponse{}, nil
 }

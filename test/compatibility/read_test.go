@@ -143,7 +143,13 @@ func (n *testNode) checkContents(expected expectations) {
 		options := encodeMessage(t, &lagboundv1.Schema{
 			FieldOptions: map[string]*lagboundv1.FieldOptions{"title": {Weight: new(3.0), MeanLength: new(4.0)}},
 		})
-		requireEqualMessage(t, slices.Concat(expected.Schema, options), n.getStatus().Schema)
+		// It also lacked the analyzer's version, which rises once the text index is rebuilt.
+		schema, written := n.getStatus().Schema, &lagboundv1.Schema{}
+		require.NoError(t, proto.Unmarshal(expected.Schema, written))
+		if written.TextAnalyzerVersion == 0 {
+			schema.TextAnalyzerVersion = 0
+		}
+		requireEqualMessage(t, slices.Concat(expected.Schema, options), schema)
 		n.checkTypedFields(records)
 	}
 	n.checkDeleteMarkers(expected)

@@ -5736,6 +5736,9 @@ type Schema struct {
 	Text *TextSettings `protobuf:"bytes,30,opt,name=text,proto3" json:"text,omitempty"`
 	// By field name. Only text fields have options.
 	FieldOptions map[string]*FieldOptions `protobuf:"bytes,31,rep,name=field_options,json=fieldOptions,proto3" json:"field_options,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The version of the rules that turn a text into terms. Unset for version 1, which is that of release 0.6.0, and
+	// without text fields. A status has that of the index that answers. BeginRestore selects it, and Init ignores it.
+	TextAnalyzerVersion uint32 `protobuf:"varint,32,opt,name=text_analyzer_version,json=textAnalyzerVersion,proto3" json:"text_analyzer_version,omitempty"`
 	// "float32" or "float16". Like dimensions and metric, it describes the embedding named "default".
 	ElementType string `protobuf:"bytes,70,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
 	// The other embeddings, by name.
@@ -5809,6 +5812,13 @@ func (x *Schema) GetFieldOptions() map[string]*FieldOptions {
 		return x.FieldOptions
 	}
 	return nil
+}
+
+func (x *Schema) GetTextAnalyzerVersion() uint32 {
+	if x != nil {
+		return x.TextAnalyzerVersion
+	}
+	return 0
 }
 
 func (x *Schema) GetElementType() string {
@@ -9639,7 +9649,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"dimensions\x18\x01 \x01(\rR\n" +
 	"dimensions\x12\x16\n" +
 	"\x06metric\x18\x02 \x01(\tR\x06metric\x12!\n" +
-	"\felement_type\x18\x03 \x01(\tR\velementType\"\x86\x05\n" +
+	"\felement_type\x18\x03 \x01(\tR\velementType\"\xba\x05\n" +
 	"\x06Schema\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
@@ -9647,7 +9657,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06metric\x18\x02 \x01(\tR\x06metric\x127\n" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x12-\n" +
 	"\x04text\x18\x1e \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\x12J\n" +
-	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x12!\n" +
+	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x122\n" +
+	"\x15text_analyzer_version\x18  \x01(\rR\x13textAnalyzerVersion\x12!\n" +
 	"\felement_type\x18F \x01(\tR\velementType\x12C\n" +
 	"\n" +
 	"embeddings\x18G \x03(\v2#.lagbound.v1.Schema.EmbeddingsEntryR\n" +

@@ -68,8 +68,13 @@ type Manifest struct {
 	MaxVersion  uint64 `json:"max_version"`
 	RecordCount uint64 `json:"record_count"`
 	Parts       []Part `json:"parts"`
-	// SHA256 is the digest of the manifest's compact encoding with an empty SHA256.
+	// SHA256 is the digest of the compact encoding of the preceding keys and an empty SHA256.
 	SHA256 string `json:"sha256"`
+
+	// TextAnalyzerVersion is that of the schema. Release 0.6.0 may ignore it, but omits it from its digest.
+	// So ExtendedSHA256 covers it instead, and is empty without it.
+	TextAnalyzerVersion uint32 `json:"text_analyzer_version,omitempty"`
+	ExtendedSHA256      string `json:"extended_sha256,omitempty"`
 
 	// HashRangeCounts has the record count of each equal range of key hashes. Verify sets it.
 	HashRangeCounts []uint64 `json:"-"`
@@ -116,12 +121,19 @@ func (p Part) isOfRange(keyRange record.Range) bool {
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
 func (m Manifest) computeDigest() (string, error) {
-	m.SHA256 = ""
+	m.SHA256, m.TextAnalyzerVersion, m.ExtendedSHA256 = "", 0, ""
 	data, err := json.Marshal(m)
 	return computeDigest(data), err
 }
 
-// GetSchema returns the schema of the cluster that was backed up.
+func (m *Manifest) computeExtendedDigest() string {
+	if m.TextAnalyzerVersion == 0 {
+		return ""
+	}
+	return computeDigest(fmt.Appendf(nil, "%s %d", m.SHA256, m.TextAnalyzerVersion))
+}
+
+// GetSchema returns the schema of the cluster that was backed up, without TextAnalyzerVersion.
 func (m *Manifest) GetSchema() *lagboundv1.Schema {
 	schema := &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
 	m.Text.addTo(schema)
@@ -146,6 +158,7 @@ func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (er
 	if manifest.SHA256, err = manifest.computeDigest(); err != nil {
 		return err
 	}
+	manifest.ExtendedSHA256 = manifest.computeExtendedDigest()
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return err
@@ -185,6 +198,9 @@ func ReadManifest(ctx context.Context, storage Storage) (*Manifest, error) {
 	if err == nil && digest != manifest.SHA256 {
 		err = fmt.Errorf("%w: %s has the SHA-256 digest %s, expected %s",
 			safefile.ErrCorrupt, manifestName, digest, manifest.SHA256)
+	}
+	if err == nil && manifest.computeExtendedDigest() != manifest.ExtendedSHA256 {
+		err = fmt.Errorf("%w: the text_analyzer_version of %s does not match extended_sha256", safefile.ErrCorrupt, manifestName)
 	}
 	return manifest, err
 }

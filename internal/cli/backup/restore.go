@@ -13,6 +13,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/client"
+	"github.com/lagbound/lagbound/internal/base/version"
 )
 
 // A foreground request waits behind at most one batch of these sizes.
@@ -54,8 +55,12 @@ func visitParts(
 // the cluster has completed that restore, and has had no write since.
 // After a failure, it releases a cluster that has stored no record.
 func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored bool, err error) {
+	schema, err := buildRestoredSchema(ctx, config.Client, manifest)
+	if err != nil {
+		return false, err
+	}
 	begun, err := config.Client.BeginRestore(ctx, &lagboundv1.BeginRestoreRequest{
-		BackupId: manifest.BackupID, Schema: manifest.GetSchema(), MaxVersion: manifest.MaxVersion,
+		BackupId: manifest.BackupID, Schema: schema, MaxVersion: manifest.MaxVersion,
 	})
 	if err == nil && !begun.GetDone() {
 		err = loadBackup(ctx, config, manifest)
@@ -71,6 +76,19 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 		return false, err
 	}
 	return !begun.GetDone() || begun.GetResumed(), nil
+}
+
+// buildRestoredSchema names the analyzer only to a finalized cluster, because a node of release 0.6.0 refuses that field.
+func buildRestoredSchema(ctx context.Context, connection *client.Client, manifest *Manifest) (*lagboundv1.Schema, error) {
+	schema := manifest.GetSchema()
+	if manifest.TextAnalyzerVersion == 0 {
+		return schema, nil
+	}
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if status.GetClusterVersion() != version.Previous.GetRelease() {
+		schema.TextAnalyzerVersion = manifest.TextAnalyzerVersion
+	}
+	return schema, err
 }
 
 // loadBackup sets the expiry schedule last, so that an aborted load leaves none.

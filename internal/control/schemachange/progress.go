@@ -127,7 +127,7 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 		if polled == nil || !m.cluster.IsLeader() {
 			continue
 		}
-		if textschema.NeedsUpgrade(polled.Schema, polled.GetClusterVersion()) {
+		if needsTextUpgrade(polled) {
 			m.upgradeTextIndex(ctx)
 		}
 		if !polled.Schema.IsBuilding() {

@@ -2,12 +2,14 @@ package schemachange
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
@@ -30,32 +32,46 @@ func (m *Manager) SetTextSettings(ctx context.Context, language string, synonyms
 	return m.updateText(ctx, func(schema *record.Schema) error { return textschema.SetSettings(schema, language, synonyms) })
 }
 
-// AdoptTextSettings applies textschema.AdoptSettings to a cluster without records, and waits up to adoptionTimeout
-// for the text index that results.
-func (m *Manager) AdoptTextSettings(ctx context.Context, message *lagboundv1.Schema) error {
-	isChanged := false
-	err := m.updateText(ctx, func(schema *record.Schema) error {
-		adoptedNames, err := textschema.AdoptSettings(schema, message)
-		isChanged = len(adoptedNames) > 0
+// AdoptTextSettings applies textschema.AdoptSettings for the restore of a backup whose schema is message. A cluster
+// that isEmpty also takes the backup's analyzer, and the call fails unless that index is ready within adoptionTimeout.
+func (m *Manager) AdoptTextSettings(ctx context.Context, message *lagboundv1.Schema, isEmpty bool) error {
+	hasText := slices.Contains(slices.Collect(maps.Values(message.GetFields())), string(record.Text))
+	if !hasText && message.GetText() == nil {
+		return nil
+	}
+	planIndex := textschema.PlanIndex
+	if isEmpty && hasText {
+		planIndex = func(schema *record.Schema, clusterVersion version.Version) {
+			textschema.PlanRestoredIndex(schema, message.GetTextAnalyzerVersion(), clusterVersion)
+		}
+	}
+	err := m.updateTextWithPlan(ctx, planIndex, func(schema *record.Schema) error {
+		_, err := textschema.AdoptSettings(schema, message)
 		return err
 	})
-	if err == nil && isChanged {
-		m.waitForAdoption(ctx, m.cluster.GetState(), func(reports, *metadata.State) bool {
-			return m.cluster.GetState().Schema.Text.NextIndex == nil
-		})
+	// Records that arrive earlier would need the memory of both indexes.
+	isReady := func(reports, *metadata.State) bool { return m.cluster.GetState().Schema.Text.NextIndex == nil }
+	if err == nil && isEmpty && !m.waitForAdoption(ctx, m.cluster.GetState(), isReady) {
+		return apierror.New(apierror.Unavailable, "the nodes have not yet created the backup's text index; repeat the request")
 	}
 	return err
 }
 
 // updateText starts the build that change calls for, which replaces any unfinished build of the text index.
 func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) error) error {
+	return m.updateTextWithPlan(ctx, textschema.PlanIndex, change)
+}
+
+func (m *Manager) updateTextWithPlan(
+	ctx context.Context, planIndex func(*record.Schema, version.Version), change func(*record.Schema) error,
+) error {
 	return m.updateSchema(ctx, func(ctx context.Context, state *metadata.State) error {
 		schema := state.Schema
 		previous := schema.Text
 		isBuildingOther := schema.IsBuilding() && previous.NextIndex == nil
 		err := change(schema)
 		if err == nil {
-			textschema.PlanIndex(schema, state.GetClusterVersion())
+			planIndex(schema, state.GetClusterVersion())
 			if schema.Text.Language != previous.Language || !slices.EqualFunc(schema.Text.Synonyms, previous.Synonyms, slices.Equal) {
 				err = textschema.CheckSynonyms(schema, state.GetClusterVersion())
 			}
@@ -72,11 +88,18 @@ func (m *Manager) updateText(ctx context.Context, change func(*record.Schema) er
 	})
 }
 
+// needsTextUpgrade is false during a restore, whose records may need all the memory.
+func needsTextUpgrade(state *metadata.State) bool {
+	return state.GetRestoringBackupID() == "" && textschema.NeedsUpgrade(state.Schema, state.GetClusterVersion())
+}
+
 // upgradeTextIndex starts the replacement of a text index that has an outdated analyzer. A node that lacks the memory
 // suspends its build, as for any replacement.
 func (m *Manager) upgradeTextIndex(ctx context.Context) {
 	err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
-		textschema.PlanUpgrade(state.Schema, state.GetClusterVersion())
+		if needsTextUpgrade(state) {
+			textschema.PlanUpgrade(state.Schema, state.GetClusterVersion())
+		}
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {

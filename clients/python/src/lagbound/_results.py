@@ -243,6 +243,7 @@ class Schema(TypedDict):
     fields: dict[str, FieldType]
     field_options: NotRequired[dict[str, dict[str, float]]]
     text: NotRequired[TextSettings]
+    text_analyzer_version: NotRequired[int]
 
 
 class BackupEmbeddings(TypedDict):

@@ -79,6 +79,9 @@ func (a *Analyzer) GetName() string { return FormatName(a.language, a.version) }
 // GetLanguage returns the language of the name.
 func (a *Analyzer) GetLanguage() string { return a.language }
 
+// GetVersion returns the version of the name.
+func (a *Analyzer) GetVersion() Version { return a.version }
+
 // String adds the versions of the Unicode tables to the name. A checkpoint stores it, so that a binary whose toolchain
 // has other tables rebuilds the index.
 func (a *Analyzer) String() string {

@@ -12,13 +12,51 @@ import (
 
 // getLatestName returns the record.TextSettings.Analyzer of a new index.
 func getLatestName(language string, clusterVersion version.Version) string {
-	switch {
-	case clusterVersion.IsActive(version.TextAnalyzers):
-		return analyzer.FormatName(language, analyzer.Version2)
-	case language == "":
+	return formatName(language, getLatestVersion(clusterVersion))
+}
+
+func getLatestVersion(clusterVersion version.Version) analyzer.Version {
+	if clusterVersion.IsActive(version.TextAnalyzers) {
+		return analyzer.Version2
+	}
+	return analyzer.Version1
+}
+
+// formatName returns a record.TextSettings.Analyzer.
+func formatName(language string, analyzerVersion analyzer.Version) string {
+	if language == "" && analyzerVersion == analyzer.Version1 {
 		return ""
 	}
-	return analyzer.FormatName(language, analyzer.Version1)
+	return analyzer.FormatName(language, analyzerVersion)
+}
+
+// DescribeAnalyzerVersion returns the Schema.TextAnalyzerVersion of a status.
+func DescribeAnalyzerVersion(schema *record.Schema, clusterVersion version.Version) uint32 {
+	described := getLatestVersion(clusterVersion)
+	if schema.Text.Index != nil {
+		if textAnalyzer, err := getAnalyzer(schema.Text.Index.Analyzer); err == nil {
+			described = textAnalyzer.GetVersion()
+		}
+	}
+	isText := func(field record.Field) bool { return field.LogicalType == record.Text }
+	if described == analyzer.Version1 || !slices.ContainsFunc(schema.Fields, isText) {
+		return 0
+	}
+	return uint32(described)
+}
+
+// PlanRestoredIndex is PlanIndex for an empty cluster that restores a backup with this Schema.TextAnalyzerVersion.
+// The index of a later version may be larger than the backup's source had room for.
+func PlanRestoredIndex(schema *record.Schema, analyzerVersion uint32, clusterVersion version.Version) {
+	selected := min(max(analyzer.Version(analyzerVersion), analyzer.Version1), getLatestVersion(clusterVersion))
+	planIndexWithVersion(schema, selected)
+}
+
+func planIndexWithVersion(schema *record.Schema, analyzerVersion analyzer.Version) {
+	schema.Text.Analyzer = formatName(schema.Text.Language, analyzerVersion)
+	if schema.PlanTextIndex(); schema.Text.Language == "" && len(schema.ListTextIndexes()) == 0 {
+		schema.Text.Analyzer = ""
+	}
 }
 
 func hasLanguage(textIndex *record.TextIndex, language string) bool {
@@ -38,10 +76,7 @@ func PlanIndex(schema *record.Schema, clusterVersion version.Version) {
 			return
 		}
 	}
-	schema.Text.Analyzer = getLatestName(schema.Text.Language, clusterVersion)
-	if schema.PlanTextIndex(); schema.Text.Language == "" && len(schema.ListTextIndexes()) == 0 {
-		schema.Text.Analyzer = ""
-	}
+	planIndexWithVersion(schema, getLatestVersion(clusterVersion))
 }
 
 // InitializeIndex is PlanIndex and CheckSynonyms for the schema of a new cluster, which has no record to index.
