@@ -651,3 +651,9 @@
 - [The manual promised a cursor on every full page of a query](full-last-page-has-no-cursor.md)
 - [A restore could finish without delete markers that a recovery had lost](restore-misses-lost-markers.md)
 - [A simulated copy of a disk ran until the heap was full](simulation-copy-outlasts-the-heap.md)
+- [H682: a cheap text search with a prefix, a correction or a synonym waited for long reads](H682-text-search-with-alternatives-waits-for-long-reads.md)
+- [H690: after a power loss, every cluster with a replaced member waited for `resume`](H690-power-loss-awaits-a-replaced-member.md)
+- [H691: a replacement never joined after an interrupted first start](H691-interrupted-first-start-blocks-a-replacement.md)
+- [H692: no command ended the wait of a rolled-back cluster for a replaced member](H692-rollback-beside-a-replaced-member-never-ends.md)
+- [H694: a poll from before a recovery left a shard unavailable](H694-earlier-reports-undo-a-recovery.md)
+- [L693: `resume` lost writes beside a running witness that had joined later](L693-resume-ignores-a-later-witness.md)

@@ -101,7 +101,8 @@ func runScript(t *testing.T, path string) (exitStatus int, output string) {
 	defer cancel()
 	command := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--kill-child", "--mount-proc",
 		"sh", "-c", `ip link set lo up && python3 -B -u "$@"`, "sh", path, *binaryPath)
-	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	// On a busy machine, a node that has just started needs longer than the commands' default to respond.
+	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "LAGBOUND_CONNECT_TIMEOUT=30s")
 	text, err := command.CombinedOutput()
 	require.NotNil(t, command.ProcessState, "unshare did not start: %v", err)
 	return command.ProcessState.ExitCode(), string(text)

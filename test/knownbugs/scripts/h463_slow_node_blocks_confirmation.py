@@ -2,7 +2,6 @@
 
 --control gives that node a round trip of 200 ms."""
 
-# Deterministic.
 import sys
 
 from cluster import BASE_PORT, SETUP_TIMEOUT, Cluster
