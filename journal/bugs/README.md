@@ -657,3 +657,5 @@
 - [H692: no command ended the wait of a rolled-back cluster for a replaced member](H692-rollback-beside-a-replaced-member-never-ends.md)
 - [H694: a poll from before a recovery left a shard unavailable](H694-earlier-reports-undo-a-recovery.md)
 - [L693: `resume` lost writes beside a running witness that had joined later](L693-resume-ignores-a-later-witness.md)
+- [EXC-69: an export has no delete markers (open)](EXC-69-export-omits-delete-markers.md)
+- [H700: after root had used a few megabytes of its share, a purge freed nothing](H700-small-deficit-of-root-stops-the-cleaner.md)
