@@ -659,3 +659,4 @@
 - [L693: `resume` lost writes beside a running witness that had joined later](L693-resume-ignores-a-later-witness.md)
 - [EXC-69: an export has no delete markers (open)](EXC-69-export-omits-delete-markers.md)
 - [H700: after root had used a few megabytes of its share, a purge freed nothing](H700-small-deficit-of-root-stops-the-cleaner.md)
+- [H672: a backup of 0.6.0 did not fit nodes of the same size](H672-backup-of-0-6-0-needs-larger-nodes.md)
