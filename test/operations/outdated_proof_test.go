@@ -332,3 +332,36 @@ func TestResumeIsRefusedBesideAWitnessThatJoinedLater(t *testing.T) {
 	waitUntilNodesAreReady(t, restored...)
 	require.Len(t, c.connectTo(restored...).readVersions("a", 10), 10)
 }
+
+// W731: each of two copysets has half of the keys, so a recovery needs a node of each.
+func TestLostNodesAwaitASurvivorBesideADecommissionedOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 6, Arguments: []string{"--replace-after", "5s"}})
+	c.putRecords("a", 10)
+	waitUntilNodesAreReady(t, c.nodes...)
+	survivor := c.nodes[0]
+	state, err := node.ReadClusterState(survivor.DataDirectory)
+	require.NoError(t, err)
+	index := slices.IndexFunc(c.nodes, func(process *localcluster.Node) bool {
+		return slices.Contains(state.Shards[0].Target, state.FindNodeByName(process.Name).ID) !=
+			slices.Contains(state.Shards[0].Target, state.FindNodeByName(survivor.Name).ID)
+	})
+	removed, lost := c.nodes[index], slices.Concat(c.nodes[1:index], c.nodes[index+1:])
+	killNodes(survivor, removed)
+	waitUntilReplicasHaveMoved(t, survivor, lost)
+	waitUntilReplicasHaveMoved(t, removed, lost)
+	requireSuccess(t, "decommission", "--endpoints", lost[0].GRPCAddress, removed.Name)
+	waitUntil(t, func(t *assert.CollectT) {
+		state, err := node.ReadClusterState(lost[0].DataDirectory)
+		require.NoError(t, err)
+		require.Nil(t, state.FindNodeByName(removed.Name))
+	})
+	killNodes(lost...)
+	rebootNodes(t, lost...)
+	c.waitUntilNotReady(lost[0], "lagbound resume --without "+survivor.Name+"`")
+	c.requireUnavailable(lost[0])
+
+	requireSuccess(t, "resume", "--without", survivor.Name, "--endpoints", lost[0].GRPCAddress)
+	waitUntilNodesAreReady(t, lost...)
+	require.Len(t, c.connectTo(lost...).readVersions("a", 10), 10)
+}

@@ -29,26 +29,12 @@ func (c copyMetadata) ListMembers() (nodes []transport.NodeID, replicaCount int)
 	}
 }
 
-// ListReplacedMembers returns the other members whose replicas have all been assigned elsewhere.
-// It omits a spare that has no former replica.
-func (m *Manager) ListReplacedMembers() (nodes []transport.NodeID) {
-	state := m.GetState()
-	if state == nil {
-		return nil
+// ListReplacedMembers is metadata.State.ListReplacedMembers. It returns nil if the node has no state.
+func (m *Manager) ListReplacedMembers() []transport.NodeID {
+	if state := m.GetState(); state != nil {
+		return state.ListReplacedMembers()
 	}
-	isTarget := map[transport.NodeID]bool{m.config.Self.ID: true}
-	for _, group := range state.ListGroups() {
-		for _, id := range group.Target {
-			isTarget[id] = true
-		}
-	}
-	for _, node := range state.Nodes {
-		mayHaveReplicas := !node.IsSpare || state.FormerKeyFractions[node.ID] > 0
-		if !isTarget[node.ID] && mayHaveReplicas && !state.IsVacant(node.ID) {
-			nodes = append(nodes, node.ID)
-		}
-	}
-	return nodes
+	return nil
 }
 
 // GetStoredKeyFractions is metadata.State.GetStoredKeyFractions. It returns nil if the node has no state.

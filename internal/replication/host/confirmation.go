@@ -37,11 +37,12 @@ type ConfirmationConfig struct {
 	RequiresAllVoters bool
 	// ListExtraWitnesses, which may be nil, returns nodes that every replica awaits besides its voters. It must not block.
 	ListExtraWitnesses func() []transport.NodeID
-	// ListReplacedMembers, which may be nil, returns nodes that no longer vote, but whose disks a recovery may have
-	// continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
+	// ListReplacedMembers, which may be nil, returns nodes whose disks a recovery of a group in which they do not vote may
+	// have continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
 	ListReplacedMembers func() []transport.NodeID
-	// GetStoredKeyFractions bounds the fraction of all keys that each member has replicas of. It or its result may be nil
-	// if that is unknown. No replaced member is awaited while the silent members lack some key. It must not block.
+	// GetStoredKeyFractions bounds the fraction of all keys that each member has replicas of, with the key 0 for former
+	// members. It or its result may be nil if that is unknown.
+	// No replaced member is awaited while the silent members lack some key. It must not block.
 	GetStoredKeyFractions func() map[transport.NodeID]float64
 	// ReviewWaiver, which may be nil, returns why a peer's call of WaiveWitnesses is refused, or "".
 	ReviewWaiver func(context.Context) (refusal string)

@@ -205,8 +205,10 @@ func (h *Host) maySilentMembersHaveAllKeys() bool {
 	silentFraction := 0.0
 	for _, node := range slices.Sorted(maps.Keys(fractions)) {
 		if !h.isSelf(node) && !h.IsBanned(node) && !h.confirmation.getWitness(node).isCounted {
-			h.getPeer(node)
 			silentFraction += fractions[node]
+			if node != 0 {
+				h.getPeer(node)
+			}
 		}
 	}
 	return fractions == nil || silentFraction >= 1-maxRoundingError

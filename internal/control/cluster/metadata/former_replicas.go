@@ -15,6 +15,10 @@ import (
 // A node that is down keeps the replicas that move elsewhere, and a recovery can continue from them. It needs a
 // replica of every key, so State.FormerKeyFractions lets rebooted nodes rule out a recovery by the silent members.
 
+// departedMembers is the key in State.FormerKeyFractions for the sum over the nodes that have left
+// the cluster. A silent member may not know that they have, and can then recover together with them.
+const departedMembers transport.NodeID = 0
+
 // listHolders returns the nodes that have, or should have, a replica of s.
 func (s *Shard) listHolders() []transport.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Target, s.Members, s.Learners))))
@@ -58,10 +62,14 @@ func (s *State) RecordFormerReplicas(previous *State) {
 			s.setFormerKeyFraction(id, min(s.FormerKeyFractions[id]+s.sumUnheldKeys(id, shard.Range), 1))
 		}
 	}
-	for id := range s.FormerKeyFractions {
-		if s.FindNode(id) == nil {
-			s.setFormerKeyFraction(id, 0)
+	for _, id := range slices.Sorted(maps.Keys(s.FormerKeyFractions)) {
+		if id == departedMembers || s.FindNode(id) != nil {
+			continue
 		}
+		if !slices.Contains(s.LostNodes, id) && !s.IsVacant(id) {
+			s.setFormerKeyFraction(departedMembers, min(s.FormerKeyFractions[departedMembers]+s.FormerKeyFractions[id], 1))
+		}
+		s.setFormerKeyFraction(id, 0)
 	}
 }
 
@@ -69,6 +77,9 @@ func (s *State) RecordFormerReplicas(previous *State) {
 func (s *State) ObserveFormerReplicas(reports map[transport.NodeID]*peerpb.NodeReport) {
 	if !s.IsActive(version.FormerReplicas) {
 		return
+	}
+	if !slices.ContainsFunc(s.ListNonVacantNodes(), func(node Node) bool { return reports[node.ID] == nil }) {
+		s.setFormerKeyFraction(departedMembers, 0)
 	}
 	for _, node := range s.Nodes {
 		report := reports[node.ID]
@@ -92,7 +103,8 @@ func (s *State) ObserveFormerReplicas(reports map[transport.NodeID]*peerpb.NodeR
 }
 
 // GetStoredKeyFractions returns, for each member whose disk may have a replica of a shard, an upper bound
-// on the fraction of all keys in its replicas. It returns nil until the upgrade is finalized.
+// on the fraction of all keys in its replicas. The key 0 stands for the nodes that have left.
+// It returns nil until the upgrade is finalized.
 func (s *State) GetStoredKeyFractions() map[transport.NodeID]float64 {
 	if !s.IsActive(version.FormerReplicas) {
 		return nil
@@ -106,4 +118,26 @@ func (s *State) GetStoredKeyFractions() map[transport.NodeID]float64 {
 	}
 	maps.DeleteFunc(fractions, func(id transport.NodeID, _ float64) bool { return s.IsVacant(id) })
 	return fractions
+}
+
+// ListReplacedMembers returns the members that can take part in a recovery of a group in which they do not vote.
+// Those have replicas that are assigned elsewhere, or may not know that other nodes have left.
+func (s *State) ListReplacedMembers() (nodes []transport.NodeID) {
+	isTarget, isLeaving := map[transport.NodeID]bool{}, map[transport.NodeID]bool{}
+	for _, group := range s.ListGroups() {
+		for _, id := range group.listHolders() {
+			if slices.Contains(group.Target, id) {
+				isTarget[id] = true
+			} else {
+				isLeaving[id] = true
+			}
+		}
+	}
+	for _, node := range s.ListNonVacantNodes() {
+		isReplaced := isLeaving[node.ID] || s.FormerKeyFractions[node.ID] > 0 || !isTarget[node.ID] && !node.IsSpare
+		if isReplaced || isTarget[node.ID] && s.FormerKeyFractions[departedMembers] > 0 {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
 }

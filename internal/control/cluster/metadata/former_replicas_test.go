@@ -81,3 +81,37 @@ func TestStoredKeyFractionsAreUnknownBeforeTheFinalization(t *testing.T) {
 	require.Nil(t, state.FormerKeyFractions)
 	require.Nil(t, state.GetStoredKeyFractions())
 }
+
+// W730
+func TestMemberIsReplacedFromTheMoveOfItsFirstReplica(t *testing.T) {
+	halves, former, next := record.FullRange.Divide(2), []transport.NodeID{1, 2}, []transport.NodeID{2, 3}
+	state := &State{ClusterVersion: version.Current, Nodes: []Node{{ID: 1}, {ID: 2}, {ID: 3, IsSpare: true}}}
+	state.Shards = []Shard{{Range: halves[0], Target: former, Members: former}, {Range: halves[1], Target: former, Members: former}}
+	require.Empty(t, state.ListReplacedMembers())
+
+	state.Shards[0].Target = next
+	require.Equal(t, []transport.NodeID{1}, state.ListReplacedMembers(), "the group may already have removed node 1")
+
+	moved := state.Clone()
+	moved.Shards[0].Members = next
+	moved.RecordFormerReplicas(state)
+	require.Equal(t, []transport.NodeID{1}, moved.ListReplacedMembers())
+}
+
+// W731
+func TestKeysOfADepartedNodeCountUntilEveryMemberReports(t *testing.T) {
+	halves := record.FullRange.Divide(2)
+	previous := &State{ClusterVersion: version.Current, Nodes: []Node{{ID: 1}, {ID: 2}, {ID: 3}}, Shards: []Shard{
+		{Range: halves[0], Target: []transport.NodeID{1}}, {Range: halves[1], Target: []transport.NodeID{2}},
+	}}
+	state := previous.Clone()
+	state.Nodes, state.Shards[0].Target = state.Nodes[1:], []transport.NodeID{3}
+	state.RecordFormerReplicas(previous)
+	state.ObserveFormerReplicas(map[transport.NodeID]*peerpb.NodeReport{3: {}})
+	require.Equal(t, map[transport.NodeID]float64{departedMembers: 0.5, 2: 0.5, 3: 0.5}, state.GetStoredKeyFractions())
+	require.Contains(t, state.ListReplacedMembers(), transport.NodeID(2))
+
+	state.ObserveFormerReplicas(map[transport.NodeID]*peerpb.NodeReport{2: {}, 3: {}})
+	require.Empty(t, state.FormerKeyFractions)
+	require.Empty(t, state.ListReplacedMembers())
+}

@@ -50,7 +50,7 @@ type State struct {
 	Shards      []Shard `json:"shards"`
 	NextShardID uint64  `json:"next_shard_id"`
 	// FormerKeyFractions bounds the fraction of all keys of which a member may still
-	// have replicas that Shards no longer lists. It omits 0, and is never modified.
+	// have replicas that Shards no longer lists. It omits 0, and is never modified. See also departedMembers.
 	FormerKeyFractions map[transport.NodeID]float64 `json:"former_key_fractions,omitempty"`
 
 	Purges      []Purge `json:"purges,omitempty"`
