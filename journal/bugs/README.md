@@ -660,3 +660,6 @@
 - [EXC-69: an export has no delete markers (open)](EXC-69-export-omits-delete-markers.md)
 - [H700: after root had used a few megabytes of its share, a purge freed nothing](H700-small-deficit-of-root-stops-the-cleaner.md)
 - [H672: a backup of 0.6.0 did not fit nodes of the same size](H672-backup-of-0-6-0-needs-larger-nodes.md)
+- [H701: a node that must replay large batches does not become ready on an ext4 that root has filled](H701-replay-waits-on-root-filled-disk.md)
+- [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
+- [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
