@@ -139,8 +139,8 @@ func listPlantedTextBugs(t *testing.T) []plantedBug {
 			{"internal/coordinator/text_ranking.go", "return current, score > 0", "return current, true"},
 		}},
 		{checker.P2, "text-search-prunes-a-result", findFault(t, "kill-minority"), []patch{
-			{"internal/index/textindex/search.go", "if current.bound < s.collector.GetMinScore() {",
-				"if current.bound < 1.2*s.collector.GetMinScore() {"},
+			{"internal/index/textindex/search.go", "current.bound < s.collector.GetMinScore() {",
+				"current.bound < 1.2*s.collector.GetMinScore() {"},
 		}},
 	}
 }

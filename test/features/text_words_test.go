@@ -132,7 +132,12 @@ func TestLaterPageKeepsItsTermsAfterARebuild(t *testing.T) {
 		} {
 			first := c.postStrong(path, body)
 			require.NotEmpty(t, first.NextCursor)
-			c.requireResponse("PUT", "/v1/indexes/description", object{"type": "text", "weight": 10*i + len(path)})
+			// A node that has stalled cannot order two requests for one index, and asks for a repeat.
+			c.waitUntil("the weight is set", func() bool {
+				status, text := c.sendJSON("PUT", "/v1/indexes/description", object{"type": "text", "weight": 10*i + len(path)})
+				require.Contains(t, []int{200, 503}, status, text)
+				return status == 200
+			})
 			c.waitForIndexes()
 			body["cursor"] = first.NextCursor
 			second := c.postStrong(path, body)

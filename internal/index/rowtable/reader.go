@@ -240,7 +240,8 @@ func (r *Reader) RunSlice(step func()) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	if r.sliceCount++; r.isLong() {
+	r.sliceCount++
+	if r.isLong() {
 		if err := r.MarkLong(); err != nil {
 			return err
 		}
