@@ -11,3 +11,5 @@ The TypeScript example did the same, and also forgot a lost response if a later 
 Requiring `Lagbound-Cluster` instead was rejected, because a node without a cluster sends none, and a proxy may remove it. The example now keeps an outcome unknown.
 
 **Test.** `test_json_error_of_a_gateway_is_no_refusal`. The mock of the shared retry scenarios sent every error with status 400, and now sends the real ones.
+
+The tester's script for W622 still reports its second case. The write now succeeds there, and the refusal is that of the example's later search, which names the dropped embedding.

@@ -3,6 +3,7 @@
 --control sends all calls to one node."""
 
 # Whether the collector keeps up depends on the speed of the machine.
+# Needs idle cores.
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
