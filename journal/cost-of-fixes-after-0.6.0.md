@@ -23,7 +23,7 @@ Cells have µs of CPU time, in the order of the runs. All twelve runs of `churn`
 | `text`: loaded listing | 308, 283, 265 | 292, 300, 279 | 1.03 |
 | change | 497, 442, 437 | 471, 492, 448 | 1.06 |
 
-Every median lies within the range of the runs of 0.6.0. The mix `text` pays for [word terms](words-in-the-text-index.md), at about 8 µs for each create and replica.
+No median exceeds the highest run of 0.6.0. The mix `text` pays for [word terms](words-in-the-text-index.md), at about 8 µs for each create and replica.
 
 An earlier comparison showed 20% more for a search at 768 dimensions, while its processors waited for their host for up to 227 s a run.
 Both builds measured the same number of codes, within 1%, and the index had the same share of the profile.
