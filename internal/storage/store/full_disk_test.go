@@ -61,6 +61,12 @@ func (d *smallDisk) measureFreeBytes() int64 {
 	return freeBytes
 }
 
+func (d *smallDisk) getLowestBytes() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lowestBytes
+}
+
 func (d *smallDisk) measureSpareBytes() int64 {
 	return d.measureFreeBytes() - d.checkpointBytes.Load() - d.compactionBytes.Load() - smallHeadroomBytes
 }
@@ -141,7 +147,7 @@ func TestMaintenanceLeavesTheReserveForEveryKindOfRecord(t *testing.T) {
 					}
 					synctest.Wait()
 					require.Positive(t, disk.measureSpareBytes(), "deletes must free space")
-					require.Greater(t, disk.lowestBytes, int64(smallReserveBytes/2))
+					require.Greater(t, disk.getLowestBytes(), int64(smallReserveBytes/2))
 					require.Equal(t, len(keys), opened.GetRecordCount())
 					require.NoError(t, opened.WithView(func(view *View) error {
 						for _, key := range keys {
@@ -193,7 +199,7 @@ func TestMarkersLeaveTheReserveAndFreeTheirSpaceWithoutAChangedRecord(t *testing
 			names, err := disk.memory.List("/store/results")
 			require.NoError(t, err)
 			require.NotContains(t, strings.Join(names, " "), ".blob", "the reservation counts only tables")
-			require.Greater(t, disk.lowestBytes, int64(smallReserveBytes/2))
+			require.Greater(t, disk.getLowestBytes(), int64(smallReserveBytes/2))
 
 			state.ClockMillis += state.Markers.RetentionMillis
 			state.DropExpiredMarkers()
@@ -265,7 +271,7 @@ func TestSnapshotOfMarkersFitsOnAnEqualDisk(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, expected, computeChecksum(destination))
 		require.Zero(t, disk.measureTree("/store/tables"))
-		require.Greater(t, disk.lowestBytes, int64(smallHeadroomBytes))
+		require.Greater(t, disk.getLowestBytes(), int64(smallHeadroomBytes))
 		require.NoError(t, destination.Close())
 		destination, err = Open(config)
 		require.NoError(t, err)
