@@ -35,3 +35,30 @@ func TestKeyReadsOfALargeClusterGoToAllLeaders(t *testing.T) {
 		require.Eventually(t, isChosen, time.Minute, time.Millisecond)
 	}
 }
+
+func TestQueriesSpreadOverTheUsableLeadersWithoutBatches(t *testing.T) {
+	store := newFakeStore()
+	store.turnDuration = time.Microsecond
+	seed := (&fakeNode{store: store}).start(t)
+	for i := range uint64(3) {
+		store.routes = append(store.routes, &lagboundv1.Route{
+			FirstHash: i << 62, GrpcAddress: (&fakeNode{store: store}).start(t).address,
+		})
+	}
+	client := newTestClient(t, Config{}, seed.address)
+	for _, expected := range store.routes {
+		isChosen := func() bool { return client.routeAttempt(indexQueryPolicy, nil).address == expected.GrpcAddress }
+		require.Eventually(t, isChosen, time.Minute, time.Millisecond)
+	}
+	table := routeTable{{leader: &endpoint{}}, {}, {leader: &endpoint{}}, {leader: &endpoint{}}}
+	setSlow := func(index int) {
+		table[index].leader.isSlow.Store(true)
+		table[index].leader.lastResponse.Store(readClock() + int64(time.Hour)) // No probe is due.
+	}
+	setSlow(3)
+	require.Same(t, table[0].leader, table.findUsableLeader(3))
+	require.Same(t, table[2].leader, table.findUsableLeader(1))
+	setSlow(0)
+	setSlow(2)
+	require.Same(t, table[3].leader, table.findUsableLeader(3), "all are slow")
+}

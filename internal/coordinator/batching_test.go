@@ -10,40 +10,62 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
-	"github.com/lagbound/lagbound/internal/base/version"
-	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
-	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
-func TestOnlyConcurrentQueriesOfALargeClusterWait(t *testing.T) {
+func (f *fixture) countBatchedCalls() (count uint64) {
+	for _, peer := range f.transports {
+		_, callCount := peer.CountBatches()
+		count += callCount
+	}
+	return count
+}
+
+// applyLoad makes every node report load, and lets the coordinators follow the turns that result.
+func (f *fixture) applyLoad(load *peerpb.NodeLoad, coordinators ...*Coordinator) {
+	f.change(func(data *fakeData) { data.load = load })
+	for range 200 {
+		time.Sleep(50 * time.Millisecond)
+		for _, c := range coordinators {
+			c.findForwardingTarget(f.metadata.state.Load())
+		}
+	}
+}
+
+func (f *fixture) searchConcurrently(search func() (*lagboundv1.SearchResponse, error), expectedIDs []string) {
+	concurrent.RunParallel(20, func(int) {
+		response, err := search()
+		assert.NoError(f.t, err)
+		assert.Equal(f.t, expectedIDs, extractIDs(response.GetRecords()))
+	})
+}
+
+func TestQueriesWaitOnlyWhileTheNodesAreSaturated(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var batcher queryBatcher
-		joinBatch := func(nodeCount int) (*queryBatch, bool) {
-			state := &metadata.State{
-				ClusterVersion: version.Current,
-				ReplicaCount:   3, Nodes: make([]metadata.Node, nodeCount), Shards: make([]metadata.Shard, nodeCount),
+		f := newFixture(t, 15)
+		f.loadListings(100)
+		search := func() (*lagboundv1.SearchResponse, error) {
+			return Service{f.Coordinator}.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+		}
+		for _, test := range []struct {
+			processorUse   float32
+			expectedTurnUs uint32
+		}{{0.5, 1}, {0.95, 12_000}, {0.5, 1}} {
+			f.applyLoad(&peerpb.NodeLoad{ProcessorUse: test.processorUse, QueryRate: 1000}, f.Coordinator)
+			routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+			require.NoError(t, err)
+			require.Equal(t, test.expectedTurnUs, routes.GetQueryTurnUs())
+			start, batchedCount, forwardedCount := time.Now(), f.countBatchedCalls(), f.forwardedCount.Load()
+			f.searchConcurrently(search, listIDs(0, 10))
+			if test.expectedTurnUs > 1 {
+				require.Greater(t, f.countBatchedCalls(), batchedCount)
+				continue
 			}
-			return batcher.joinBatch(computeMinTurnDuration(state), nodeCount, func() []routing.Assignment { return nil })
+			require.Zero(t, time.Since(start))
+			require.Equal(t, batchedCount, f.countBatchedCalls())
+			require.Equal(t, forwardedCount, f.forwardedCount.Load())
 		}
-		for range 2 * minBatchSize {
-			batch, isBusy := joinBatch(12)
-			require.True(t, batch == nil && !isBusy)
-			batch, isBusy = joinBatch(60)
-			require.False(t, isBusy)
-			batcher.leaveBatch(batch, time.Now())
-		}
-		first, _ := joinBatch(60)
-		for count := 2; count <= minBatchSize; count++ {
-			batch, isBusy := joinBatch(60)
-			require.Same(t, first, batch)
-			require.Equal(t, count == minBatchSize, isBusy)
-		}
-		time.Sleep(60 * 20 * batchDurationPerNode)
-		next, isBusy := joinBatch(60)
-		require.True(t, isBusy && next != first, "the node's next turn")
-		time.Sleep(time.Second)
-		_, isBusy = joinBatch(60)
-		require.False(t, isBusy)
 	})
 }
 
@@ -53,37 +75,11 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 		f := newFixture(t, 15)
 		f.loadListings(200)
 		f.deleteUnindexed(50)
-		routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
-		require.NoError(t, err)
-		require.EqualValues(t, 1000, routes.GetQueryTurnUs())
+		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 1, QueryRate: 1000}, f.Coordinator)
 		f.change(func(data *fakeData) { data.paused[4] = true })
-		f.batcher.busyUntil = time.Now().Add(time.Hour)
-		concurrent.RunParallel(20, func(int) {
-			response, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
-			assert.NoError(t, err)
-			assert.Equal(t, listIDs(50, 60), extractIDs(response.GetRecords()))
-		})
-	})
-}
-
-func TestTurnsFollowTheTypicalLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var batcher queryBatcher
-		state := &metadata.State{
-			ClusterVersion: version.Current, ReplicaCount: 3, Nodes: make([]metadata.Node, 30), Shards: make([]metadata.Shard, 30),
-		}
-		for _, test := range []struct{ latencyMs, expectedTurnMs int }{
-			{3, 2}, {12, 4}, {7, 4}, {4, 2}, {1000, 12}, {3, 2}, {24, 8},
-		} {
-			for range 100 {
-				batcher.recordLatency(time.Minute) // A minority of expensive queries changes nothing.
-				for range 4 {
-					batcher.recordLatency(time.Duration(test.latencyMs) * time.Millisecond)
-				}
-			}
-			require.Equal(t, time.Duration(test.expectedTurnMs)*time.Millisecond, batcher.computeTurnDuration(state), test)
-		}
-		time.Sleep(2 * latencyTTL)
-		require.Equal(t, 2*time.Millisecond, batcher.computeTurnDuration(state))
+		f.searchConcurrently(func() (*lagboundv1.SearchResponse, error) {
+			return f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+		}, listIDs(50, 60))
+		require.Positive(t, f.countBatchedCalls())
 	})
 }

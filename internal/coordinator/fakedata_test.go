@@ -45,6 +45,8 @@ type fakeCall struct {
 // fakeData is the content of a cluster whose replicas are always identical, with
 // the faults that a test has injected.
 type fakeData struct {
+	// load is what every node reports.
+	load *peerpb.NodeLoad
 	// stepError, if not nil, refuses each step of a job.
 	stepError *apierror.Error
 	// countFacet, if not nil, answers a request for one facet in place of realIndex.
@@ -132,7 +134,7 @@ func (d *fakeData) countRows(keyRange record.Range) (count uint64) {
 }
 
 func (d *fakeData) newReport(node transport.NodeID) *peerpb.NodeReport {
-	report := &peerpb.NodeReport{Node: uint64(node), TombstoneCount: 2}
+	report := &peerpb.NodeReport{Node: uint64(node), TombstoneCount: 2, Load: d.load}
 	for _, shard := range d.shards {
 		if slices.Contains(shard.members, node) {
 			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{

@@ -55,14 +55,6 @@ func (s *fixtureForwardingServer) ForwardQuery(
 
 const forwardingTarget = transport.NodeID(8)
 
-// setScanRate makes c observe ratePerSecond remote scans.
-func setScanRate(c *Coordinator, ratePerSecond float64) {
-	start := time.Now()
-	c.turns.countRemoteScans = func() uint64 { return uint64(time.Since(start).Seconds() * ratePerSecond) }
-	c.turns.scanCount, c.turns.sampledAt = 0, start
-	time.Sleep(rateInterval)
-}
-
 func (f *fixture) updateState(update func(*metadata.State)) {
 	state := *f.metadata.state.Load()
 	update(&state)
@@ -77,7 +69,6 @@ func runForwardingTest(t *testing.T, test func(*testing.T, *fixture, Service)) {
 		f := newFixture(t, 15)
 		f.loadListings(100)
 		f.startCoordinator(forwardingTarget)
-		setScanRate(f.Coordinator, 10_000)
 		f.turns.isRefreshing.Store(true)
 		f.turns.schedule.Store(&turnSchedule{
 			clock:        turnclock.Clock{TurnDuration: time.Millisecond}.WithOffset(0),
@@ -97,7 +88,7 @@ func (f *fixture) takeForwardedCount() (count int) {
 // requireSearch searches outside any earlier batch, and checks the result and the number of forwarded queries.
 func (f *fixture) requireSearch(expectedForwardedCount int) {
 	f.t.Helper()
-	time.Sleep(maxBatchDuration + turnJitter)
+	time.Sleep(maxTurnDuration + turnJitter)
 	response, err := Service{f.Coordinator}.Search(f.t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
 	require.NoError(f.t, err)
 	require.Equal(f.t, listIDs(0, 10), extractIDs(response.GetRecords()))
@@ -108,7 +99,7 @@ func requireEqualWhenForwarded[Request any, Response proto.Message](
 	f *fixture, local, forwarding func(context.Context, Request) (Response, error), message Request,
 ) {
 	f.t.Helper()
-	time.Sleep(maxBatchDuration)
+	time.Sleep(maxTurnDuration)
 	actual, err := forwarding(f.t.Context(), message)
 	require.NoError(f.t, err)
 	require.Equal(f.t, 1, f.takeForwardedCount())
@@ -116,7 +107,7 @@ func requireEqualWhenForwarded[Request any, Response proto.Message](
 	require.NoError(f.t, err)
 	require.True(f.t, proto.Size(expected) > 0 && proto.Equal(expected, actual), "%v, expected %v", actual, expected)
 
-	time.Sleep(maxBatchDuration)
+	time.Sleep(maxTurnDuration)
 	undecoded, err := forwarding(request.WithEncodedRecords(f.t.Context()), message)
 	require.NoError(f.t, err)
 	require.Equal(f.t, 1, f.takeForwardedCount())
@@ -138,11 +129,37 @@ func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
 	})
 }
 
-func TestOnlyABusyClusterForwards(t *testing.T) {
-	runForwardingTest(t, func(_ *testing.T, f *fixture, _ Service) {
-		f.requireSearch(1)
-		setScanRate(f.Coordinator, 1000)
-		f.requireSearch(0)
+func TestTurnOfAnUnhealthyNodeGoesToTheNext(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
+		const slowNode = transport.NodeID(5)
+		f.turns.schedule.Load().coordinators = []transport.NodeID{slowNode, 0, forwardingTarget}
+		f.router.ApplyReport(&peerpb.NodeReport{Node: uint64(slowNode), SlowCause: "processor"})
+		for range 3 {
+			time.Sleep(time.Millisecond)
+			require.Equal(t, forwardingTarget, f.findForwardingTarget(f.metadata.state.Load()))
+		}
+	})
+}
+
+func TestCoordinatorThatCannotReachAShardFailsNoForwardedQuery(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, f *fixture, service Service) {
+		target := f.startCoordinator(forwardingTarget)
+		target.turns.isRefreshing.Store(true)
+		for _, node := range f.data.shards[2].members {
+			f.transports[forwardingTarget].SetAddress(node, "unreachable:1")
+		}
+		for _, allowPartial := range []bool{true, false, true} {
+			time.Sleep(maxTurnDuration)
+			start, isKnown := time.Now(), target.HasUnreachableShard()
+			response, err := service.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: allowPartial})
+			require.NoError(t, err)
+			require.EqualValues(t, 100, response.GetCount())
+			require.Empty(t, response.GetMissingRanges())
+			require.Equal(t, 1, f.takeForwardedCount())
+			require.True(t, !isKnown || time.Since(start) < maxTurnDuration, "the query waited for the retries")
+		}
+		require.True(t, target.HasUnreachableShard())
+		require.False(t, f.HasUnreachableShard())
 	})
 }
 
@@ -150,7 +167,6 @@ func TestLateQueryIsDeclinedOnlyAFewTimes(t *testing.T) {
 	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
 		// The target believes that every turn belongs to the first node, which believes the reverse.
 		target := f.startCoordinator(forwardingTarget)
-		setScanRate(target, 10_000)
 		schedule := *f.turns.schedule.Load()
 		schedule.coordinators = []transport.NodeID{f.self}
 		target.turns.isRefreshing.Store(true)
@@ -182,7 +198,7 @@ func TestSlowForwardedQueryRunsOnceAndIsTraced(t *testing.T) {
 			&lagboundv1.SearchRequest{Embedding: origin, Profile: true})
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), f.data.searchDelay+10*time.Millisecond)
-		require.False(t, f.batcher.finishedAt.After(start), "the forwarding node has coordinated a query")
+		require.Zero(t, f.CountIndexQueries(), "the forwarding node has coordinated a query")
 		require.NotEmpty(t, response.GetProfile().GetNodes())
 		require.True(t, proto.Equal(response.GetProfile(), trace.Source.BuildProfile()))
 	})
@@ -256,7 +272,7 @@ func TestNodesAgreeOnTheTurnsOfAGoClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 15)
 		follower, state := f.startCoordinator(forwardingTarget), f.metadata.state.Load()
-		setScanRate(follower, 10_000)
+		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 1, QueryRate: 1000}, follower)
 		forwardedCount := 0
 		for range 1000 {
 			time.Sleep(time.Millisecond)
@@ -268,7 +284,7 @@ func TestNodesAgreeOnTheTurnsOfAGoClient(t *testing.T) {
 				forwardedCount++
 			}
 		}
-		require.Greater(t, forwardedCount, 800)
+		require.Greater(t, forwardedCount, 880)
 		require.EqualValues(t, 1, follower.turns.schedule.Load().source)
 	})
 }

@@ -11,7 +11,7 @@ import (
 // routeRefreshInterval is the least time between two GetRoutes calls that ask every node.
 const routeRefreshInterval = time.Second
 
-// getTableWithLeaders is getTable with leaders that were recently reported.
+// getTableWithLeaders is getTable with leaders that were recently reported. It also keeps the planned turns current.
 func (c *Coordinator) getTableWithLeaders(ctx context.Context) (*routing.Table, error) {
 	table, err := c.getTable()
 	if err != nil {
@@ -19,7 +19,9 @@ func (c *Coordinator) getTableWithLeaders(ctx context.Context) (*routing.Table, 
 	}
 	last := c.lastRouteRefresh.Load()
 	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
-		_, table = c.collectReports(ctx)
+		var reports nodeReports
+		reports, table = c.collectReports(ctx)
+		c.planTurns(table.State, reports)
 	}
 	return table, nil
 }
@@ -31,7 +33,7 @@ func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequ
 		return nil, err
 	}
 	response := &lagboundv1.GetRoutesResponse{
-		QueryTurnUs: uint32(c.batcher.computeTurnDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
+		QueryTurnUs: uint32(c.getAnnouncedTurnDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
 	}
 	for _, shard := range table.Shards {
 		route := &lagboundv1.Route{FirstHash: shard.Range.First}

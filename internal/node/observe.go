@@ -18,7 +18,7 @@ const diskSampleLifetime = time.Second
 // completeReport adds what only the whole node knows.
 func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RefusalCounts = n.metrics.GetRefusalCounts()
-	report.BuildVersion = uint32(version.Current)
+	report.BuildVersion, report.Load = uint32(version.Current), n.load.Load()
 	report.SlowCause, report.UtilizationPercent = n.getSlowCause(), n.utilizationPercent.Load()
 	report.DiskBytes += n.logAndCheckpointBytes.Get()
 	report.DiskCapacityBytes = uint64(n.disk.GetCapacity(int64(report.DiskBytes)))

@@ -7,8 +7,12 @@ import (
 
 func (n *node) getSlowCause() string { return string(n.host.GetSlowCause()) }
 
-// getSlowHeader also steers clients away from a node whose processors are busy with a catch-up.
+// getSlowHeader also steers clients away from a node whose processors are busy with a catch-up,
+// or that cannot reach some shard.
 func (n *node) getSlowHeader() string {
+	if started := n.coordinator.Load(); started != nil && started.HasUnreachableShard() {
+		return string(slowness.Network)
+	}
 	if cause := n.getSlowCause(); cause != "" || n.readiness.servesMostReplicas.Load() {
 		return cause
 	}

@@ -1,5 +1,7 @@
 package process
 
+import "time"
+
 // GetUsage returns the peak resident size in both fields, since the current one
 // is not available without cgo.
 func GetUsage() Usage {
@@ -12,3 +14,6 @@ func GetResidentBytes() int64 { return 0 }
 
 // GetWrittenBytes returns 0, for unknown.
 func GetWrittenBytes() uint64 { return 0 }
+
+// GetProcessorTimes returns zeros, for unknown.
+func GetProcessorTimes() (total, idle time.Duration) { return 0, 0 }

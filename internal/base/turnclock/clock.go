@@ -34,3 +34,15 @@ func (c Clock) GetTurn(now int64) (uint64, bool) {
 
 // NeedsReadings reports whether c has too few readings to ignore a delayed one.
 func (c Clock) NeedsReadings() bool { return len(c.offsets) < sampleCount }
+
+// FindFirst returns the first eligible one of coordinators, starting at the one whose turn it is, and wrapping around.
+// Clients and nodes thus agree on who takes over the turns of a slow or failed node.
+func FindFirst[T any](coordinators []T, turn uint64, isEligible func(T) bool) (_ T, exists bool) {
+	count := uint64(len(coordinators))
+	for offset := range count {
+		if coordinator := coordinators[(turn%count+offset)%count]; isEligible(coordinator) {
+			return coordinator, true
+		}
+	}
+	return *new(T), false
+}

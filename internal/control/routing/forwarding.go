@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,14 @@ import (
 
 // IsHealthy reports whether node is known, and reads do not avoid it.
 func (r *Router) IsHealthy(node transport.NodeID) bool { return node != 0 && !r.isSuspect(node) }
+
+// HasUnreachableShard reports whether all voters of some shard have failed this node's latest probes.
+func (r *Router) HasUnreachableShard() bool {
+	mayAnswer := func(node transport.NodeID) bool { return !r.isSuspect(node) || !r.getHealth(node).failedProbe.Load() }
+	return r.suspectCount.Load() > 0 && slices.ContainsFunc(r.GetTable().Shards, func(shard Shard) bool {
+		return len(shard.Voters) > 0 && !slices.ContainsFunc(shard.Voters, mayAnswer)
+	})
+}
 
 // GetTurns returns the turns that node announces.
 func (r *Router) GetTurns(ctx context.Context, node transport.NodeID) (*peerpb.GetTurnsResponse, error) {

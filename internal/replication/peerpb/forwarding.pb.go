@@ -136,7 +136,10 @@ type ForwardQueryRequest struct {
 	// Asks the nodes for the profiles of quick calls too.
 	NeedsEveryProfile bool `protobuf:"varint,7,opt,name=needs_every_profile,json=needsEveryProfile,proto3" json:"needs_every_profile,omitempty"`
 	// Lets a recipient whose turn is over decline the query, which would otherwise be a batch by itself.
-	MayDecline    bool `protobuf:"varint,8,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	MayDecline bool `protobuf:"varint,8,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	// The caller knows of no unavailable shard. If the recipient meets one, it fails the query early, even with
+	// allow_partial, and the caller runs it.
+	FailsEarly    bool `protobuf:"varint,9,opt,name=fails_early,json=failsEarly,proto3" json:"fails_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +241,13 @@ func (x *ForwardQueryRequest) GetNeedsEveryProfile() bool {
 func (x *ForwardQueryRequest) GetMayDecline() bool {
 	if x != nil {
 		return x.MayDecline
+	}
+	return false
+}
+
+func (x *ForwardQueryRequest) GetFailsEarly() bool {
+	if x != nil {
+		return x.FailsEarly
 	}
 	return false
 }
@@ -422,7 +432,7 @@ const file_lagbound_peer_v1_forwarding_proto_rawDesc = "" +
 	"\x10GetTurnsResponse\x12\"\n" +
 	"\fcoordinators\x18\x01 \x03(\x06R\fcoordinators\x12\x17\n" +
 	"\aturn_us\x18\x02 \x01(\rR\x06turnUs\x12\x17\n" +
-	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xa8\x03\n" +
+	"\aunix_us\x18\x03 \x01(\x03R\x06unixUs\"\xc9\x03\n" +
 	"\x13ForwardQueryRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1a.lagbound.v1.SearchRequestH\x00R\x06search\x121\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.lagbound.v1.QueryRequestH\x00R\x05query\x121\n" +
@@ -432,7 +442,9 @@ const file_lagbound_peer_v1_forwarding_proto_rawDesc = "" +
 	"\x0etrace_after_us\x18\x06 \x01(\x04H\x01R\ftraceAfterUs\x88\x01\x01\x12.\n" +
 	"\x13needs_every_profile\x18\a \x01(\bR\x11needsEveryProfile\x12\x1f\n" +
 	"\vmay_decline\x18\b \x01(\bR\n" +
-	"mayDeclineB\t\n" +
+	"mayDecline\x12\x1f\n" +
+	"\vfails_early\x18\t \x01(\bR\n" +
+	"failsEarlyB\t\n" +
 	"\arequestB\x11\n" +
 	"\x0f_trace_after_us\"\xd3\x01\n" +
 	"\x14ForwardQueryResponse\x12\x1a\n" +

@@ -43,7 +43,6 @@ type unaryMethod struct {
 	handler         grpc.MethodHandler
 	implementation  any
 	allowsAnonymous bool
-	callCount       atomic.Uint64
 	// meanDuration is a moving average of its batched calls, in nanoseconds. Concurrent updates may drop a sample.
 	meanDuration atomic.Int64
 }
@@ -199,7 +198,6 @@ func (t *Transport) invokeMethod(ctx context.Context, method *unaryMethod, reque
 			status.Errorf(codes.Unimplemented, "%s lacks the method of a batched call", t.config.AdvertiseAddress),
 		}
 	}
-	method.callCount.Add(1)
 	response, err := method.handler(method.implementation, ctx, func(message any) error {
 		return decodeRequest(request, message)
 	}, nil)

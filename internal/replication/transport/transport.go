@@ -176,14 +176,6 @@ func (t *Transport) RegisterOpenService(description *grpc.ServiceDesc, implement
 	}
 }
 
-// CountCalls returns how many calls of the registered unary methods this node has received.
-func (t *Transport) CountCalls(methods ...string) (count uint64) {
-	for _, name := range methods {
-		count += t.methods[name].callCount.Load()
-	}
-	return count
-}
-
 // CountBatches returns how many batch messages this node has received, and how many calls they held.
 func (t *Transport) CountBatches() (messageCount, callCount uint64) {
 	return t.batchMessageCount.Load(), t.batchedCallCount.Load()

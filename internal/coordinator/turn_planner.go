@@ -1,0 +1,149 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+)
+
+// journal/turns-by-load.md has the measurements behind these constants.
+const (
+	// minTurnCoverSize is the least number of nodes that a query must ask for turns to save anything.
+	minTurnCoverSize = 5
+	// spreadTurnDuration is announced while there are no batches. Turns this short spread the queries over all
+	// leaders, whereas 0 would make the clients of earlier releases send them to their configured endpoints.
+	spreadTurnDuration = time.Microsecond
+	// The turns of batches double from minTurnDuration to maxTurnDuration.
+	minTurnDuration, maxTurnDuration = 3 * time.Millisecond, 12 * time.Millisecond
+	// minBatchSize is the number of queries per turn from which a batch saves more than their forwarding costs.
+	// It is above what a lone caller can cause. Turns continue down to half of it.
+	minBatchSize = 6
+	// Turns grow from highProcessorUse on, and shrink below lowProcessorUse.
+	highProcessorUse, lowProcessorUse = 0.85, 0.6
+	// A turn shrinks once it has been needless for minHoldTime, in which the clients have learned of the last change.
+	// If batches have to return within relapseWindow of their end, they next stay holdTimeFactor times as long.
+	minHoldTime, maxHoldTime, relapseWindow = 2 * time.Second, 512 * time.Second, 10 * time.Second
+	holdTimeFactor                          = 4
+)
+
+func canTakeTurns(state *metadata.State) bool {
+	return min(len(state.Shards), len(state.Nodes)/max(1, state.ReplicaCount)) >= minTurnCoverSize
+}
+
+// clusterLoad is the load of the median node, so that a few slow or busy machines make no query wait.
+type clusterLoad struct {
+	processorUse float64
+	queueDelay   time.Duration
+	// queryRate is the index queries per second of all nodes.
+	queryRate float64
+}
+
+func computeClusterLoad(reports nodeReports) (load clusterLoad) {
+	var uses []float64
+	var delays []time.Duration
+	for _, report := range reports {
+		if own := report.GetLoad(); own != nil {
+			uses = append(uses, float64(own.ProcessorUse))
+			delays = append(delays, time.Duration(own.QueueDelayUs)*time.Microsecond)
+			load.queryRate += float64(own.QueryRate)
+		}
+	}
+	if len(uses) > 0 {
+		slices.Sort(uses)
+		slices.Sort(delays)
+		load.processorUse, load.queueDelay = uses[len(uses)/2], delays[len(delays)/2]
+		load.queryRate *= float64(len(reports)) / float64(len(uses)) // Nodes of release 0.6.0 report no load.
+	}
+	return load
+}
+
+func (l clusterLoad) computeBatchSize(turnDuration time.Duration) float64 {
+	return l.queryRate * turnDuration.Seconds()
+}
+
+// turnPlanner chooses the shortest turn with which processors and network keep up. A batch makes its queries wait
+// in order to save packets, which pays only where they would otherwise wait in queues. No input grows with the turn.
+type turnPlanner struct {
+	mutex sync.Mutex
+	// duration is 0 while there are no batches.
+	duration time.Duration
+	// neededAt is when duration last changed, or was found necessary.
+	neededAt time.Time
+	// The shortest turn stays for holdTime, unless the rate falls well below overloadRate, at which batches began.
+	holdTime     time.Duration
+	overloadRate float64
+}
+
+func (p *turnPlanner) getDuration() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.duration
+}
+
+// adoptDuration lets this node continue from the turns of another, in case it comes to announce them.
+func (p *turnPlanner) adoptDuration(now time.Time, duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.duration, p.neededAt, p.holdTime = duration, now, minHoldTime
+}
+
+// update takes about one load a second, and reports whether the duration has changed.
+func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	longer := min(max(2*p.duration, minTurnDuration), maxTurnDuration)
+	for longer < maxTurnDuration && load.computeBatchSize(longer) < minBatchSize {
+		longer = min(2*longer, maxTurnDuration)
+	}
+	previous, needlessTime := p.duration, now.Sub(p.neededAt)
+	switch {
+	case (load.processorUse >= highProcessorUse || load.queueDelay >= longer) && load.computeBatchSize(longer) >= minBatchSize:
+		if p.duration == 0 {
+			p.holdTime, p.overloadRate = min(max(holdTimeFactor*p.holdTime, minHoldTime), maxHoldTime), load.queryRate
+			if needlessTime > relapseWindow {
+				p.holdTime = minHoldTime
+			}
+		}
+		p.duration = longer
+	case p.duration == 0:
+		return false
+	case load.computeBatchSize(p.duration) < minBatchSize/2:
+		p.duration = 0
+	case load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2:
+	case needlessTime < minHoldTime:
+		return false
+	case p.duration > minTurnDuration:
+		p.duration = max(p.duration/2, minTurnDuration)
+	case needlessTime >= p.holdTime || load.queryRate < p.overloadRate*2/3:
+		p.duration = 0
+	default:
+		return false
+	}
+	p.neededAt = now
+	return p.duration != previous
+}
+
+// planTurns takes the current reports of all nodes.
+func (c *Coordinator) planTurns(state *metadata.State, reports nodeReports) {
+	if load := computeClusterLoad(reports); canTakeTurns(state) && c.turnPlanner.update(time.Now(), load) {
+		c.logger.Info("changed the turn for which index queries are batched", "turn", c.turnPlanner.getDuration(),
+			"processor_percent", int(100*load.processorUse), "queue_delay", load.queueDelay, "query_rate", int(load.queryRate))
+	}
+}
+
+// getAnnouncedTurnDuration returns 0 only for a cluster that is too small for turns.
+func (c *Coordinator) getAnnouncedTurnDuration(state *metadata.State) time.Duration {
+	switch {
+	case !canTakeTurns(state):
+		return 0
+	case failpoint.ForwardsEveryQuery:
+		return minTurnDuration
+	}
+	return max(c.turnPlanner.getDuration(), spreadTurnDuration)
+}
+
+// CountIndexQueries returns how many searches, queries and counts this node has coordinated.
+func (c *Coordinator) CountIndexQueries() uint64 { return c.indexQueryCount.Load() }

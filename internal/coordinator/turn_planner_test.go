@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// plannerSimulation updates a planner once a second, with the load that its turn of two seconds ago has caused.
+type plannerSimulation struct {
+	turnPlanner
+	now    time.Time
+	recent [2]time.Duration
+}
+
+// runFor returns the turn of each second in milliseconds.
+func (s *plannerSimulation) runFor(seconds int, getLoad func(turn time.Duration) clusterLoad) (turnsMs []int64) {
+	for range seconds {
+		s.now = s.now.Add(time.Second)
+		s.update(s.now, getLoad(s.recent[0]))
+		s.recent = [2]time.Duration{s.recent[1], s.duration}
+		turnsMs = append(turnsMs, s.duration.Milliseconds())
+	}
+	return turnsMs
+}
+
+func TestTurnsFollowTheLoad(t *testing.T) {
+	simulation := plannerSimulation{now: time.Now()}
+	for _, test := range []struct {
+		name     string
+		load     clusterLoad
+		expected []int64
+	}{
+		{"spare processors", clusterLoad{0.8, 2 * time.Millisecond, 20_000}, []int64{0, 0, 0}},
+		{"few queries", clusterLoad{1, time.Second, 400}, []int64{0, 0, 0}},
+		{"saturated processors", clusterLoad{0.9, 0, 5000}, []int64{3, 6, 12, 12}},
+		{"busy processors", clusterLoad{0.7, 0, 5000}, []int64{12, 12, 12}},
+		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 0}},
+		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{3, 6, 6, 6}},
+		{"lone caller", clusterLoad{1, 0, 100}, []int64{0, 0}},
+		{"short turns would be nearly empty", clusterLoad{1, 0, 600}, []int64{12, 12}},
+	} {
+		turnsMs := simulation.runFor(len(test.expected), func(time.Duration) clusterLoad { return test.load })
+		require.Equal(t, test.expected, turnsMs, test.name)
+	}
+}
+
+func TestBatchesThatRemoveTheirCauseSeldomEnd(t *testing.T) {
+	simulation, queryRate := plannerSimulation{now: time.Now()}, 20_000.0
+	getLoad := func(turn time.Duration) clusterLoad {
+		if turn == 0 && queryRate > 10_000 {
+			return clusterLoad{0.5, 50 * time.Millisecond, queryRate}
+		}
+		return clusterLoad{0.3, 0, queryRate}
+	}
+	simulation.runFor(300, getLoad)
+	unbatchedSeconds := 0
+	for _, turnMs := range simulation.runFor(3600, getLoad) {
+		if turnMs == 0 {
+			unbatchedSeconds++
+		}
+	}
+	require.Less(t, unbatchedSeconds, 18, "a 200th of the time")
+	queryRate = 5000
+	require.Zero(t, simulation.runFor(3, getLoad)[2])
+}
+
+func TestClusterLoadIsThatOfTheMedianNode(t *testing.T) {
+	reports := nodeReports{}
+	for i, load := range []*peerpb.NodeLoad{
+		{ProcessorUse: 1, QueueDelayUs: 90_000, QueryRate: 100}, {ProcessorUse: 0.5, QueueDelayUs: 1000, QueryRate: 200},
+		{ProcessorUse: 0.25}, nil,
+	} {
+		reports[transport.NodeID(i+1)] = &peerpb.NodeReport{Load: load}
+	}
+	require.Equal(t, clusterLoad{0.5, time.Millisecond, 400}, computeClusterLoad(reports))
+	require.Zero(t, computeClusterLoad(nil))
+}
