@@ -99,6 +99,7 @@ func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
 		longer = min(2*longer, maxTurnDuration)
 	}
 	previous, needlessTime := p.duration, now.Sub(p.neededAt)
+	hasQueries := load.computeBatchSize(p.duration) >= minBatchSize/2
 	switch {
 	case (load.processorUse >= highProcessorUse || load.queueDelay >= longer) && load.computeBatchSize(longer) >= minBatchSize:
 		if p.duration == 0 {
@@ -110,11 +111,11 @@ func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
 		p.duration = longer
 	case p.duration == 0:
 		return false
-	case load.computeBatchSize(p.duration) < minBatchSize/2:
-		p.duration = 0
-	case load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2:
+	case hasQueries && (load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2):
 	case needlessTime < minHoldTime:
 		return false
+	case !hasQueries:
+		p.duration = 0
 	case p.duration > minTurnDuration:
 		p.duration = max(p.duration/2, minTurnDuration)
 	case needlessTime >= p.holdTime || load.queryRate < p.overloadRate*2/3:

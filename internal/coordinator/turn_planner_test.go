@@ -41,7 +41,7 @@ func TestTurnsFollowTheLoad(t *testing.T) {
 		{"busy processors", clusterLoad{0.7, 0, 5000}, []int64{12, 12, 12}},
 		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 0}},
 		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{3, 6, 6, 6}},
-		{"lone caller", clusterLoad{1, 0, 100}, []int64{0, 0}},
+		{"lone caller", clusterLoad{1, 0, 100}, []int64{6, 0, 0}},
 		{"short turns would be nearly empty", clusterLoad{1, 0, 600}, []int64{12, 12}},
 	} {
 		turnsMs := simulation.runFor(len(test.expected), func(time.Duration) clusterLoad { return test.load })
