@@ -9,4 +9,4 @@ A backup must not replace a complete one. `If-None-Match: *` on the manifest ens
 | **Require the header, or `--single-writer`** | The default is safe on every service. The user of such a service must pass a flag. |
 
 The probe now runs before the copy. Where 0.5.0 had it, at the manifest, a refusal would have come after all records had been uploaded.
-With the flag, the check for a manifest before and after the copy remains, so only backups that finish within one request of each other can collide.
+With the flag, the check for a manifest before and after the copy remains, so only backups that finish within one request of each other could collide. [L802](bugs/L802-single-writers-replace-a-manifest.md) has closed that.

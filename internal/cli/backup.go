@@ -46,8 +46,9 @@ func warnOfUnconfirmedMetadata(streams *streams, manifest *backup.Manifest) {
 
 type backupCommand struct {
 	Location string `arg:"" help:"A directory, or s3://BUCKET/PREFIX with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
-	// SingleWriter allows a service without conditional writes. It is off because simultaneous backups could then
-	// replace each other. Turn it on if each backup has its own location (journal/backup-exclusion.md).
+	// SingleWriter allows a service without conditional writes. It is off because simultaneous backups then exclude
+	// each other only if its reads reflect completed writes.
+	// Turn it on if each backup has its own location (journal/backup-exclusion.md).
 	SingleWriter bool `help:"Promise that no other backup writes to this location, for S3 without conditional writes."`
 	// Resume saves copying the finished shards again. It is off because those shards then date from the
 	// earlier run. Turn it on to continue a backup that failed recently (journal/bugs/R200-throttled-backup.md).

@@ -37,6 +37,8 @@ func openMockBucket(
 			_, _ = writer.Write(stored)
 		case request.Method == http.MethodGet:
 			http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		case request.Method == http.MethodDelete:
+			delete(objects, request.URL.Path)
 		case isConditional && isSelected && onCondition != nil && onCondition(writer, storeObject):
 		case isConditional && exists:
 			http.Error(writer, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
@@ -96,11 +98,12 @@ func TestCompleteBackupIsNotReplacedByAConcurrentOne(t *testing.T) {
 	}
 }
 
+func ignoreCondition(_ http.ResponseWriter, storeObject func()) bool {
+	storeObject()
+	return true
+}
+
 func TestS3WithoutConditionalWritesNeedsASingleWriter(t *testing.T) {
-	ignoreCondition := func(_ http.ResponseWriter, storeObject func()) bool {
-		storeObject()
-		return true
-	}
 	rejectCondition := func(writer http.ResponseWriter, _ func()) bool {
 		http.Error(writer, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
 		return true
@@ -118,6 +121,30 @@ func TestS3WithoutConditionalWritesNeedsASingleWriter(t *testing.T) {
 			require.NoError(t, err)
 		})}))
 		require.ErrorContains(t, err, "holds a backup already")
+		requireStoredBackup(t, config, completed)
+	}
+}
+
+// U6
+func TestSingleWritersDoNotReplaceEachOther(t *testing.T) {
+	for _, onCondition := range []func(http.ResponseWriter, func()) bool{nil, ignoreCondition} {
+		config := newStorageConfig(t, openMockBucket(t, onCondition))
+		config.Storage.(*s3Storage).config.IsSingleWriter = true
+		var completed *Manifest
+		checkCount := 0
+		_, err := Create(t.Context(), newStorageConfig(t, delayedStorage{config.Storage, func() {
+			if checkCount++; checkCount == 2 {
+				var err error
+				completed, err = Create(t.Context(), config)
+				require.NoError(t, err)
+			}
+		}}))
+		require.ErrorContains(t, err, "holds a backup already")
+		requireStoredBackup(t, config, completed)
+
+		config.Storage.DiscardObject(t.Context(), manifestName)
+		completed, err = Create(t.Context(), config)
+		require.NoError(t, err, "the deletion of the manifest frees the location")
 		requireStoredBackup(t, config, completed)
 	}
 }

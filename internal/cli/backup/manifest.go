@@ -163,7 +163,7 @@ func writeManifest(ctx context.Context, storage Storage, manifest *Manifest) (er
 	if err != nil {
 		return err
 	}
-	// With S3Config.IsSingleWriter, CreateObject does not notice an existing manifest.
+	// Without conditional writes, this spares CreateObject its rounds.
 	if err := checkNoManifest(ctx, storage); err != nil {
 		return err
 	}

@@ -51,7 +51,8 @@ type S3Config struct {
 	// RetryTimeout is how long after a request's first failure another attempt may begin.
 	// An attempt fails after a third of it without progress, but no less than s3DefaultRetryTimeout.
 	RetryTimeout time.Duration
-	// IsSingleWriter is the user's promise that no other backup writes to the location.
+	// IsSingleWriter admits a service without conditional writes. Simultaneous backups then exclude each other only if
+	// its reads reflect completed writes, which no client can verify.
 	IsSingleWriter bool
 }
 
@@ -146,30 +147,35 @@ func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) e
 	return err
 }
 
-// CheckExclusiveCreate writes one object twice, which shows whether the service enforces If-None-Match.
+// probeConditions writes one object twice, which shows whether the service enforces If-None-Match.
+func (s *s3Storage) probeConditions(ctx context.Context) (isEnforced bool, err error) {
+	writeProbe := func() error { return s.writeIfAbsent(ctx, manifestName+".probe", placeholder) }
+	if err = writeProbe(); err == nil {
+		err = writeProbe()
+	}
+	if isEnforced = errors.Is(err, fs.ErrExist); isEnforced || errors.Is(err, errors.ErrUnsupported) {
+		return isEnforced, nil
+	}
+	return false, err
+}
+
 func (s *s3Storage) CheckExclusiveCreate(ctx context.Context) error {
 	if s.config.IsSingleWriter {
 		return nil
 	}
-	writeProbe := func() error { return s.writeIfAbsent(ctx, manifestName+".probe", []byte("1\n")) }
-	err := writeProbe()
-	if err == nil {
-		err = writeProbe()
-	}
-	switch {
-	case errors.Is(err, fs.ErrExist):
-		return nil
-	case err == nil || errors.Is(err, errors.ErrUnsupported):
-		return fmt.Errorf("the service of %s does not enforce If-None-Match, so a simultaneous backup could replace "+
-			"this one; pass --single-writer if no other backup writes to this location", s.location)
-	default:
+	if isEnforced, err := s.probeConditions(ctx); isEnforced || err != nil {
 		return err
 	}
+	return fmt.Errorf("the service of %s does not enforce If-None-Match, so a simultaneous backup could replace "+
+		"this one; pass --single-writer if no other backup writes to this location", s.location)
 }
 
 func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
 	if s.config.IsSingleWriter {
-		return s.WriteObject(ctx, name, data)
+		// A service may refuse the condition with any error.
+		if isEnforced, _ := s.probeConditions(ctx); !isEnforced {
+			return s.createByConsensus(ctx, name, data)
+		}
 	}
 	return s.writeIfAbsent(ctx, name, data)
 }
