@@ -12,4 +12,4 @@ Refusing for the newer metadata alone was rejected, because an intact node that 
 
 **Test.** `TestResumeIsRefusedBesideAWitnessThatJoinedLater`.
 
-**What remains.** `--trust-disk` makes no such call. A later witness that starts after the waiver, or that the node has not met by then, does not stop it, and keeps its data.
+[L801](L801-trusted-disk-ignores-a-later-witness.md) extends this to `--trust-disk`, and covers a witness that starts after the waiver.

@@ -333,6 +333,27 @@ func TestResumeIsRefusedBesideAWitnessThatJoinedLater(t *testing.T) {
 	require.Len(t, c.connectTo(restored...).readVersions("a", 10), 10)
 }
 
+// L801
+func TestTrustedDiskWaitsBesideAWitnessThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	c, copied, later := killClusterWithLaterNode(t)
+	restored := c.nodes[:2]
+	startNodes(t, later)
+	for i, process := range restored {
+		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
+		process.Arguments = append(process.Arguments, "--trust-disk")
+	}
+	rebootNodes(t, restored...)
+	for _, process := range restored {
+		waitForLog(t, process, "despite --trust-disk.*has seen a later state|continuing without a peer's confirmation")
+	}
+	c.requireUnavailable(restored[0])
+
+	later.Kill()
+	waitUntilNodesAreReady(t, restored...)
+	require.Len(t, c.connectTo(restored...).readVersions("a", 10), 10)
+}
+
 // W731: each of two copysets has half of the keys, so a recovery needs a node of each.
 func TestLostNodesAwaitASurvivorBesideADecommissionedOne(t *testing.T) {
 	t.Parallel()

@@ -44,7 +44,7 @@ type ConfirmationConfig struct {
 	// members. It or its result may be nil if that is unknown.
 	// No replaced member is awaited while the silent members lack some key. It must not block.
 	GetStoredKeyFractions func() map[transport.NodeID]float64
-	// ReviewWaiver, which may be nil, returns why a peer's call of WaiveWitnesses is refused, or "".
+	// ReviewWaiver, which may be nil, returns why a waiver by a peer's call or by TrustsDisk is refused, or "".
 	ReviewWaiver func(context.Context) (refusal string)
 	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
 	TrustsDisk bool
@@ -256,10 +256,16 @@ func (h *Host) runFloorFetches(ctx context.Context) {
 func (h *Host) runWaiverTimeout(ctx context.Context) {
 	awaitedTicks := map[transport.NodeID]int{}
 	for h.confirmation.isPending.Load() && concurrent.Sleep(ctx, h.config.TickInterval) {
-		for _, node := range h.GetConfirmationStatus().Awaited {
-			if awaitedTicks[node]++; awaitedTicks[node] >= trustedDiskTicks {
-				h.WaiveWitnesses([]transport.NodeID{node})
-			}
+		overdue := slices.DeleteFunc(h.GetConfirmationStatus().Awaited, func(node transport.NodeID) bool {
+			awaitedTicks[node]++
+			return awaitedTicks[node] < trustedDiskTicks
+		})
+		if len(overdue) == 0 {
+			continue
+		}
+		if refusal := h.requestWaiver(ctx, overdue).Refusal; refusal != "" {
+			h.config.Logger.Warn("despite --trust-disk, the node " + refusal)
+			clear(awaitedTicks)
 		}
 	}
 }

@@ -111,18 +111,23 @@ func (s confirmationService) CommitEmptyEntry(
 func (s confirmationService) WaiveWitnesses(
 	ctx context.Context, request *peerpb.WaiveWitnessesRequest,
 ) (*peerpb.WaiveWitnessesResponse, error) {
-	nodes, status := transport.ConvertIDs[transport.NodeID](request.GetNodes()), s.host.GetConfirmationStatus()
+	return s.host.requestWaiver(ctx, transport.ConvertIDs[transport.NodeID](request.GetNodes())), nil
+}
+
+// requestWaiver is WaiveWitnesses, unless ConfirmationConfig.ReviewWaiver refuses.
+func (h *Host) requestWaiver(ctx context.Context, nodes []transport.NodeID) *peerpb.WaiveWitnessesResponse {
+	status := h.GetConfirmationStatus()
 	if status.AwaitsOnlyReplacedMembers {
 		nodes = slices.DeleteFunc(nodes, func(node transport.NodeID) bool { return !slices.Contains(status.Awaited, node) })
-	} else if check := s.host.confirmation.config.ReviewWaiver; status.IsPending && check != nil {
+	} else if check := h.confirmation.config.ReviewWaiver; status.IsPending && check != nil {
 		if refusal := check(ctx); refusal != "" {
 			if len(status.Awaited) == 0 {
 				refusal = "" // The node needs no waiver, and must not keep one for later.
 			}
-			return &peerpb.WaiveWitnessesResponse{Refusal: refusal}, nil
+			return &peerpb.WaiveWitnessesResponse{Refusal: refusal}
 		}
 	}
-	return &peerpb.WaiveWitnessesResponse{WasWaiting: s.host.WaiveWitnesses(nodes)}, nil
+	return &peerpb.WaiveWitnessesResponse{WasWaiting: h.WaiveWitnesses(nodes)}
 }
 
 func encodeStamp(stamp wal.Stamp) *peerpb.LogStamp {

@@ -90,6 +90,11 @@ func (d *Discoverer) ProbeNewerNode(ctx context.Context) string {
 // FindLaterWitness returns a running node that this one does not know, and that remembers a stamp
 // which the Raft log lacks, or nil. Such a node proves a rollback, although the host ignores it.
 func (d *Discoverer) FindLaterWitness(ctx context.Context) *metadata.Node {
+	// The discovery loop only samples the unknown nodes that have called, and may have stopped.
+	members := append(d.listMemberAddresses(), d.config.Self.PeerAddress)
+	d.discoverNodes(ctx, slices.DeleteFunc(d.addresses.listAddresses(), func(address string) bool {
+		return slices.Contains(members, address)
+	}))
 	contact := d.findNewerNode()
 	if contact == nil {
 		return nil
