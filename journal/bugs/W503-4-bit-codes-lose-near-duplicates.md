@@ -15,7 +15,7 @@ With a large common offset, that radius holds the whole index. Among 300,000 suc
 over 8,192 rows, their extent takes the place of the query's length, and no search measures more than 8,192 rows for it. Among 100,000 rows, a search now takes 1.4 to 1.6 ms at a recall of 0.993.
 It took 63 to 67 ms before this fix, because it measured every match.
 
-The few coarse rows of such a large group can still be missed. Among 30,000 rows with a common offset, 19 of about 70 were not found by their own embeddings.
+The few coarse rows of such a large group could still be missed, until [W800](W800-first-members-of-a-large-group.md). Among 30,000 rows with a common offset, 19 of about 70 were not found by their own embeddings.
 Their lower bounds precede all other rows, which misled the audits until [W680](W680-audits-report-a-false-low-recall.md).
 
 **Test.** `TestShortCodesAmongNearDuplicates` compares seven mixed sets with the true neighbors. Its lowest recall was 0.867 before, and is 1.000. The sets are also in the matrix.

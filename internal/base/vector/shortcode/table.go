@@ -111,6 +111,12 @@ func (t *Table) GetSlotAnchor(slot uint32) AnchorID { return t.getFactors(slot).
 // GetSlotError returns the length of the error of the code of slot, in multiples of GetSlotNorm.
 func (t *Table) GetSlotError(slot uint32) float32 { return t.getFactors(slot).errorNorm }
 
+// GetSlotErrorLength returns the distance between the point of slot and its approximation.
+func (t *Table) GetSlotErrorLength(slot uint32) float32 {
+	f := t.getFactors(slot)
+	return float32(f.norm * float64(f.errorNorm))
+}
+
 // IsSlotDense reports whether the point of slot is so near its anchor that a code relative to the origin could hardly
 // tell it from its neighbors.
 func (t *Table) IsSlotDense(slot uint32) bool {

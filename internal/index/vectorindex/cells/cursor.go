@@ -39,6 +39,10 @@ type Cursor struct {
 	// errorCount standard errors are subtracted from the estimate of each row's score.
 	errorCount float32
 
+	// isCoarse and minError are set by RestrictToCoarseRows. slack then widens the radius of the step, in units.
+	isCoarse        bool
+	minError, slack float32
+
 	// isSkipped is the argument of SkipCodes, or nil.
 	isSkipped func(codeID uint32) bool
 
@@ -82,7 +86,7 @@ func (p *Partition) NewCursor(query []float32, conditions []tags.Condition) *Cur
 	c := cursors.Get().(*Cursor)
 	c.partition, c.conditions, c.progress, c.lowestScore = p, conditions, Progress{}, math.MaxFloat32
 	c.preferred, c.candidates, c.visited = c.preferred[:0], c.candidates[:0], c.visited[:0]
-	c.scannedScales, c.scaledRowCount = scaleSummary{}, 0
+	c.scannedScales, c.scaledRowCount, c.isCoarse, c.slack = scaleSummary{}, 0, false, 0
 	c.setQuery(query)
 	if c.errorCount = candidateErrors; c.ranking.productWeight > 0 {
 		c.errorCount = sharedErrors
@@ -147,6 +151,10 @@ func (c *Cursor) computeMaxScore(maxDistance float32) float32 {
 	case vector.Dot:
 	}
 	score := excess * c.scoreFactor
+	if c.slack > 0 {
+		radius := math.Sqrt(max(0, score)) + float64(c.slack)
+		score = radius * radius
+	}
 	if !c.ranking.isProduct {
 		score += c.estimateScoreError(score)
 	}
@@ -195,9 +203,10 @@ func (c *Cursor) GetProgress() Progress {
 // Advance scans the next few cells for the rows that may be within maxDistance, and reports false if there are no
 // more cells. The partition must not change until PopCandidates has returned the last of those rows.
 func (c *Cursor) Advance(maxDistance float32) bool {
-	c.selectStep()
+	c.selectStep(maxDistance)
 	if len(c.step) == 0 {
-		return false
+		c.candidates = c.candidates[:0]
+		return c.isCoarse && len(c.preferred) > 0
 	}
 	c.matchConditions(c.conditions, c.masks, 0)
 	c.listPositions()
@@ -207,14 +216,20 @@ func (c *Cursor) Advance(maxDistance float32) bool {
 }
 
 // selectStep lists the next cells, with their blocks and the masks of their rows.
-func (c *Cursor) selectStep() {
-	c.step, c.blocks, c.masks = c.step[:0], c.blocks[:0], c.masks[:0]
+func (c *Cursor) selectStep(maxDistance float32) {
+	c.step, c.blocks, c.masks, c.slack = c.step[:0], c.blocks[:0], c.masks[:0], 0
 	// The share of the rows that have matched so far predicts that of the step.
 	rowLimit := min(stepBlocks*blockRows, c.progress.RowCount/2, stepMatches*c.progress.RowCount/(c.progress.MatchCount+1))
 	for blockCount := 0; blockCount*blockRows <= rowLimit; {
 		scored, exists := c.popCell()
 		if !exists {
 			break
+		}
+		if c.isCoarse {
+			isSelected, readCount := c.examineErrors(scored, maxDistance)
+			if blockCount += readCount / blockRows; !isSelected {
+				continue
+			}
 		}
 		selected := &c.partition.cells[scored.getNumber()]
 		c.step = append(c.step, newEntry(c.examineScore(selected, scored.getScore()), scored.getNumber()))

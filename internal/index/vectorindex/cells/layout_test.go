@@ -14,9 +14,10 @@ import (
 // randomHost derives each row's embedding and tag from its number.
 type randomHost struct{ Host }
 
-func (randomHost) PrefetchEmbeddings([]uint32)   {}
-func (randomHost) RecordAssignment(uint32, bool) {}
-func (randomHost) GetCodeID(row uint32) uint32   { return row }
+func (randomHost) PrefetchEmbeddings([]uint32)      {}
+func (randomHost) RecordAssignment(uint32, bool)    {}
+func (randomHost) ComputeMaxError([]uint32) float32 { return 0 }
+func (randomHost) GetCodeID(row uint32) uint32      { return row }
 
 func (randomHost) RunExclusive(change func() error) error          { return change() }
 func (randomHost) AppendNearRows(rows []uint32, _ uint32) []uint32 { return rows }

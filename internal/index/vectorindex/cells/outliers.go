@@ -10,10 +10,10 @@ const outlierDeviations, minOutlierCosine = 5, 0.5
 // RestrictToOutliers replaces the unvisited cells by those that may have an outlier within maxDistance. The scale of
 // an outlier exceeds the geometric mean of its cell by outlierRatio. The query may also point at any row of a wide
 // cell, whose mean exceeds that of the scanned rows by wideRatio. Only the triangle inequality excludes such a cell.
-// With an outlierRatio of 0, every row counts as an outlier.
+// With an outlierRatio of 0, every row counts as an outlier, and with a wideRatio of 0 every cell is wide.
 func (c *Cursor) RestrictToOutliers(maxDistance, outlierRatio, wideRatio float32) {
 	maxScale := float32(math.Inf(1))
-	if c.scaledRowCount > 0 {
+	if c.scaledRowCount > 0 || wideRatio == 0 {
 		maxScale = wideRatio * c.scannedScales.estimateGeometricMean(c.scaledRowCount)
 	}
 	p, r := c.partition, &c.ranking

@@ -32,7 +32,7 @@ const (
 	splitFactor, minSplitRows = 0.46, 128
 )
 
-// Host is the index whose rows are partitioned. Several goroutines may call its first five methods at a time.
+// Host is the index whose rows are partitioned. Several goroutines may call its first six methods at a time.
 type Host interface {
 	// PrefetchEmbeddings starts loading what DecodeEmbedding reads.
 	PrefetchEmbeddings(rows []uint32)
@@ -45,6 +45,9 @@ type Host interface {
 	AppendNearRows(rows []uint32, row uint32) []uint32
 	// GetCodeID returns a number that the rows with the same code share.
 	GetCodeID(row uint32) uint32
+	// ComputeMaxError returns the largest distance between the embedding of one of rows and the result of
+	// DecodeEmbedding. It overwrites rows.
+	ComputeMaxError(rows []uint32) float32
 	// GatherTags stores the tag of each of rows in the column at columnIndex. Calls for different columns may overlap.
 	GatherTags(columnIndex int, rows []uint32, tags []uint16)
 	// AppendElementTags appends the tags of the elements that row has in a column with HasElements. Calls may overlap.
@@ -97,6 +100,8 @@ type Partition struct {
 	centroidRecords    recordTable
 	// meanScales holds the geometric mean of each cell's scales, and scaleRatios their maximum divided by it.
 	meanScales, scaleRatios []float32
+	// maxErrors caches the bits of each cell's Host.ComputeMaxError. Cursors fill it with atomic stores.
+	maxErrors []uint32
 
 	// positions holds each row's position plus one, or 0. Its accessible length is rowLimit.
 	positions memory.PackedArray
@@ -254,6 +259,7 @@ func (p *Partition) growCells(cellCount int) error {
 	for err == nil && len(p.cells) < cellCount {
 		p.freeCells, p.cells = append(p.freeCells, uint32(len(p.cells))), append(p.cells, cell{})
 		p.meanScales, p.scaleRatios = append(p.meanScales, 0), append(p.scaleRatios, 0)
+		p.maxErrors = append(p.maxErrors, unknownError)
 	}
 	return err
 }

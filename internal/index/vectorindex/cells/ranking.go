@@ -225,7 +225,7 @@ func (p *Partition) summarizeScales(id uint32) {
 	c, stored := &p.cells[id], ranking{isProduct: p.config.Metric == vector.Dot}
 	p.centroidRecords.setOffset(id, roundFactor(stored.computeOffset(c, p.space.getLength())))
 	p.meanScales[id] = c.scales.estimateGeometricMean(c.rowCount)
-	p.scaleRatios[id] = c.scales.maximum / p.meanScales[id]
+	p.scaleRatios[id], p.maxErrors[id] = c.scales.maximum/p.meanScales[id], unknownError
 }
 
 // computePenalty is added to the score of a cell's centroid. In many dimensions, the centroid of a diffuse cell is
