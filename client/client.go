@@ -72,9 +72,10 @@ type Config struct {
 // program needs only one. It stays with the first cluster that responds at one of
 // Config.Endpoints, and treats a node of any other cluster as unavailable.
 type Client struct {
-	config Config
-	pool   *endpointPool
-	router *router
+	config   Config
+	pool     *endpointPool
+	router   *router
+	combiner combiner
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}
@@ -98,6 +99,7 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, pool: pool, uploadSlot: make(chan struct{}, 1)}
 	client.router = &router{client: client}
+	client.combiner.queues = map[queueKey]*writeQueue{}
 	return client, nil
 }
 

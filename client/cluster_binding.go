@@ -25,6 +25,8 @@ type clusterBinding struct {
 	clusterID atomic.Pointer[string]
 	// acceptsPackedEmbeddings is set once the cluster has sent lagboundv1.PackedEmbeddingsHeader.
 	acceptsPackedEmbeddings atomic.Bool
+	// acceptsWriteParts is set once a node has sent lagboundv1.WritePartsHeader.
+	acceptsWriteParts atomic.Bool
 }
 
 // GetClusterID returns the value of lagboundv1.ClusterHeader that the client sends, or "" until a node has reported one.
@@ -73,6 +75,9 @@ func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterc
 		if b.acceptClusterID(target.address, actualID, strings.Join(trailer[lagboundv1.SuccessorHeader], ",")) {
 			if len(trailer[lagboundv1.PackedEmbeddingsHeader]) > 0 {
 				b.acceptsPackedEmbeddings.Store(true)
+			}
+			if len(trailer[lagboundv1.WritePartsHeader]) > 0 {
+				b.acceptsWriteParts.Store(true)
 			}
 			return err
 		}

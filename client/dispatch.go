@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,33 +33,44 @@ type (
 // dispatchGroups sends groups in concurrent requests, and returns when each has
 // succeeded or finally failed.
 func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
-	var leaders errgroup.Group
+	var leaders sync.WaitGroup
 	table := w.getTable(routeTTL)
 	if w.retrySlots != nil {
 		var shards sync.WaitGroup
 		defer shards.Wait()
 		groups = w.divertBlockedGroups(ctx, key, table, groups, &shards)
 	}
-	partitions := partitionByLeader(table, groups)
+	partitions, canCombine, start := partitionByLeader(table, groups), w.canCombine(ctx), time.Now()
+	var queues []*writeQueue
+	defer func() { w.client.combiner.leaveQueues(queues, time.Since(start)) }()
 	for leader, partition := range partitions {
-		batches := splitIntoBatches(partition)
-		if len(partitions) == 1 && len(batches) == 1 {
-			w.sendBatch(ctx, key, partition, w.newRPC(ctx, leader), nil)
-			return
+		batches := splitIntoBatches(partition.groups)
+		if len(batches) > 1 {
+			leaders.Go(func() {
+				var requests errgroup.Group
+				requests.SetLimit(maxRequestsPerLeader)
+				for _, batch := range batches {
+					requests.Go(func() error {
+						w.sendBatch(ctx, key, batch, w.newRPC(ctx, leader), nil, nil)
+						return nil
+					})
+				}
+				_ = requests.Wait() // Failures are in the operations' states.
+			})
+			continue
 		}
-		leaders.Go(func() error {
-			var requests errgroup.Group
-			requests.SetLimit(maxRequestsPerLeader)
-			for _, batch := range batches {
-				requests.Go(func() error {
-					w.sendBatch(ctx, key, batch, w.newRPC(ctx, leader), nil)
-					return nil
-				})
-			}
-			return requests.Wait()
-		})
+		var queue *writeQueue
+		if canCombine && len(partition.firstHashes) > 0 {
+			queue = w.client.combiner.joinQueue(partition.getQueueKey(leader))
+			queues = append(queues, queue)
+		}
+		if send := func() { w.sendBatch(ctx, key, partition.groups, w.newRPC(ctx, leader), nil, queue) }; len(partitions) == 1 {
+			send()
+		} else {
+			leaders.Go(send)
+		}
 	}
-	_ = leaders.Wait() // Failures are in the operations' states.
+	leaders.Wait()
 }
 
 // getTable returns the routes. retrySlots needs the shards' ranges even with DisableRouting.
@@ -91,26 +104,54 @@ func (w *writeCall) divertBlockedGroups(
 		w.onAttempt(nil, false)
 		shards.Go(func() {
 			for _, batch := range splitIntoBatches(partition) {
-				w.sendBatch(ctx, key, batch, w.newRPC(ctx, nil), slots)
+				w.sendBatch(ctx, key, batch, w.newRPC(ctx, nil), slots, nil)
 			}
 		})
 	}
 	return others
 }
 
+// leaderPartition is the groups of a write that go to one endpoint.
+type leaderPartition struct {
+	groups []*idGroup
+	// firstHashes identifies their shards. It is empty unless the endpoint leads them all.
+	firstHashes []uint64
+}
+
+var shardSetSeed = maphash.MakeSeed()
+
+func (p *leaderPartition) getQueueKey(leader *endpoint) queueKey {
+	key := queueKey{leader: leader, isDeleteOnly: !slices.ContainsFunc(p.groups, (*idGroup).hasPutOrPatch)}
+	for _, firstHash := range p.firstHashes {
+		key.shardSet += maphash.Comparable(shardSetSeed, firstHash)
+	}
+	return key
+}
+
 // partitionByLeader assigns each group an endpoint. The nil key means any endpoint.
-func partitionByLeader(table routeTable, groups []*idGroup) map[*endpoint][]*idGroup {
-	partitions := map[*endpoint][]*idGroup{}
+func partitionByLeader(table routeTable, groups []*idGroup) map[*endpoint]*leaderPartition {
+	partitions := map[*endpoint]*leaderPartition{}
 	var busiest *endpoint
+	maxGroupCount := 0
 	for _, group := range groups {
-		leader := table.findLeader(group.operations[0].operation.GetId())
-		partitions[leader] = append(partitions[leader], group)
-		if len(partitions[leader]) > len(partitions[busiest]) {
-			busiest = leader
+		shard := table.findRoute(group.operations[0].operation.GetId())
+		if shard.leader != nil && !shard.leader.checkResponsive() {
+			shard.leader = nil
+		}
+		partition := partitions[shard.leader]
+		if partition == nil {
+			partition = &leaderPartition{groups: make([]*idGroup, 0, 1+3*len(groups)/max(2*len(table), 3))}
+			partitions[shard.leader] = partition
+		}
+		if partition.groups = append(partition.groups, group); len(partition.groups) > maxGroupCount {
+			busiest, maxGroupCount = shard.leader, len(partition.groups)
+		}
+		if shard.leader != nil && !slices.Contains(partition.firstHashes, shard.firstHash) {
+			partition.firstHashes = append(partition.firstHashes, shard.firstHash)
 		}
 	}
 	if len(partitions) > maxDirectLeaders && len(groups) < minIDsPerLeader*len(partitions) {
-		return map[*endpoint][]*idGroup{busiest: groups}
+		return map[*endpoint]*leaderPartition{busiest: {groups: groups}}
 	}
 	return partitions
 }
@@ -147,16 +188,18 @@ func (w *writeCall) selectResponsive(preferred *endpoint) *endpoint {
 }
 
 // sendBatch sends groups, and retries those that fail retryably. A retry resends every operation of an
-// affected id. Each attempt takes one of shardSlots, unless that is nil.
-func (w *writeCall) sendBatch(ctx context.Context, key string, groups []*idGroup, remote writeRPC, shardSlots chan struct{}) {
+// affected id. Each attempt takes one of shardSlots, unless that is nil. The first may share a call of queue.
+func (w *writeCall) sendBatch(
+	ctx context.Context, key string, groups []*idGroup, remote writeRPC, shardSlots chan struct{}, queue *writeQueue,
+) {
 	var groupsByShard map[chan struct{}][]*idGroup
 	var shards sync.WaitGroup
 	defer shards.Wait()
 	remote.runAttempts(ctx, func() (failure *Error) {
 		for slots, partition := range groupsByShard {
-			shards.Go(func() { w.sendBatch(ctx, key, partition, remote, slots) })
+			shards.Go(func() { w.sendBatch(ctx, key, partition, remote, slots, nil) })
 		}
-		if groupsByShard != nil || !w.attemptInSlots(ctx, key, groups, &remote, shardSlots) {
+		if groupsByShard != nil || !w.attemptInSlots(ctx, key, groups, &remote, shardSlots, queue) {
 			return nil
 		}
 		if groups, failure = w.removeFinished(groups); failure != nil && failure.Code != Overloaded {
@@ -196,7 +239,7 @@ func (w *writeCall) removeFinished(groups []*idGroup) (remaining []*idGroup, com
 
 // attemptInSlots calls attemptBatch, or returns false if the call ends before it has the slots that it needs.
 func (w *writeCall) attemptInSlots(
-	ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{},
+	ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{}, queue *writeQueue,
 ) bool {
 	semaphores := [2]chan struct{}{shardSlots}
 	if remote.state.IsUploadSerial {
@@ -217,18 +260,19 @@ func (w *writeCall) attemptInSlots(
 	if hasWaited := remote.state.FailureCount > 0 || shardSlots != nil; hasWaited && time.Since(w.startedAt) > MaxWriteTimeout {
 		return false
 	}
-	w.attemptBatch(ctx, key, groups, remote)
+	w.attemptBatch(ctx, key, groups, remote, queue)
 	return true
 }
 
 // attemptBatch makes one attempt and records its outcome in each operation's state.
-func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGroup, remote *writeRPC) {
+func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGroup, remote *writeRPC, queue *writeQueue) {
 	request := &lagboundv1.WriteRequest{
 		IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups)),
 	}
 	remote.request, remote.operations = request, make([]*operationState, 0, len(groups))
-	isPacked := w.client.pool.binding.acceptsPackedEmbeddings.Load()
+	isPacked, byteCount := w.client.pool.binding.acceptsPackedEmbeddings.Load(), 0
 	for _, group := range groups {
+		byteCount += group.byteCount
 		for _, state := range group.operations {
 			operation := state.operation
 			if isPacked {
@@ -245,7 +289,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 		// The node holds it back before reading it, and its refusals must not shed this client's other writes.
 		attempt = remote.sendAttempt(metadata.AppendToOutgoingContext(ctx, lagboundv1.ElasticHeader, "true"))
 	case target.shedder.Admit(time.Now()):
-		attempt = remote.sendAttempt(ctx)
+		attempt = w.sendCombined(ctx, remote, queue, byteCount)
 		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
 	default:
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)

@@ -102,7 +102,7 @@ func (n *fakeNode) start(t testing.TB) *fakeNode {
 
 func (n *fakeNode) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
 	attempt := n.callCount.Add(1)
-	if len(request.Operations) > record.MaxBatchSize || request.IdempotencyKey == "" {
+	if len(request.Operations) > record.MaxBatchSize || request.IdempotencyKey == "" && len(request.Parts) == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "too many operations, or no idempotency key")
 	}
 	if n.onWrite != nil {

@@ -112,6 +112,12 @@ func (g *idGroup) findFailure() *Error {
 	return nil
 }
 
+func (g *idGroup) hasPutOrPatch() bool {
+	return slices.ContainsFunc(g.operations, func(state *operationState) bool {
+		return state.operation.GetOp() != lagboundv1.OperationKind_OPERATION_KIND_DELETE
+	})
+}
+
 // writeCall is the state of one call to Write.
 type writeCall struct {
 	client    *Client

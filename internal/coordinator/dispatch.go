@@ -23,13 +23,13 @@ const (
 
 // dispatcher sends the operations of one request to shard leaders.
 type dispatcher struct {
-	router         *routing.Router
-	idempotencyKey []byte
-	retryTimeout   time.Duration
-	isElastic      bool
+	router       *routing.Router
+	parts        []writePart
+	retryTimeout time.Duration
+	isElastic    bool
 	// Chunks have at most smallChunkBytes until smallChunkDeadline.
 	smallChunkDeadline time.Time
-	// logDeadline ends the writeLifetime of a request with idempotencyKey.
+	// logDeadline ends the writeLifetime of a request with an idempotency key.
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
 	callSize     *callSizeLimit
@@ -41,13 +41,15 @@ type dispatcher struct {
 	corrections vector.Corrections
 }
 
+func (d *dispatcher) hasIdempotencyKey() bool { return d.parts[0].idempotencyKey != nil }
+
 // attempt is the retry state of a set of operations.
 type attempt struct {
 	deadline time.Time
 	count    int
 }
 
-// shardBatch is the pending operations of one shard, in request order. The first
+// shardBatch is the pending operations of one part for one shard, in request order. The first
 // chunkSize of them go into the next call.
 type shardBatch struct {
 	shard      *routing.Shard
@@ -64,6 +66,9 @@ func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, curr
 		return
 	}
 	batches := groupByShard(d.router.GetTable(), operations)
+	if len(d.parts) > 1 {
+		batches = splitByPart(batches)
+	}
 	if len(batches) == 1 {
 		d.sendBatches(ctx, batches, current)
 		return
@@ -105,6 +110,19 @@ func groupByShard(table *routing.Table, operations []*operation) []shardBatch {
 		offsets[shardIndexes[i]]++
 	}
 	return batches
+}
+
+// splitByPart divides each of batches wherever the part changes.
+func splitByPart(batches []shardBatch) (split []shardBatch) {
+	for _, batch := range batches {
+		start := 0
+		for end := 1; end <= len(batch.operations); end++ {
+			if end == len(batch.operations) || batch.operations[end].partIndex != batch.operations[start].partIndex {
+				split, start = append(split, shardBatch{shard: batch.shard, operations: batch.operations[start:end]}), end
+			}
+		}
+	}
+	return split
 }
 
 // encodeChunk sets chunkSize and chunkBytes, and returns that chunk as a message.
@@ -170,7 +188,7 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 				pending.mayBeApplied = true
 			}
 		}
-		isRetryable := cause.Code == apierror.Unavailable || cause.Code == apierror.OutcomeUnknown && d.idempotencyKey != nil
+		isRetryable := cause.Code == apierror.Unavailable || cause.Code == apierror.OutcomeUnknown && d.hasIdempotencyKey()
 		// The first retry after a wrong guess of the leader must not wait.
 		routeChanged := cause.Code != apierror.Overloaded && d.router.CheckRouteChanged(batch.shard)
 		if !isRetryable || ctx.Err() != nil || time.Now().After(current.deadline) {
@@ -204,17 +222,18 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 		Writes: make([]*peerpb.ShardWrite, len(batches)), EmbeddingSerial: new(d.embeddingSerial), IsLookup: d.isLookup,
 		LogicalTypes: []byte(d.logicalTypes),
 	}
-	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.idempotencyKey != nil}
+	call := routing.LeaderCall{Shards: make([]*routing.Shard, len(batches)), Repeatable: d.hasIdempotencyKey()}
 	maxBytes := min(peerpb.MaxShardWriteBytes, d.callSize.getBytes()/len(batches))
 	if d.isElastic && time.Now().Before(d.smallChunkDeadline) {
 		maxBytes = min(maxBytes, smallChunkBytes)
 	}
 	for i := range batches {
-		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(d.idempotencyKey, maxBytes), batches[i].shard
+		key := d.parts[batches[i].operations[0].partIndex].idempotencyKey
+		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(key, maxBytes), batches[i].shard
 		message.Writes[i].Elastic = d.isElastic
 	}
 	leader := batches[0].shard.Leader
-	if d.idempotencyKey != nil {
+	if d.hasIdempotencyKey() {
 		message.Deadline = d.leaderClocks.convertDeadline(leader, d.logDeadline)
 	}
 	var response *peerpb.WriteResponse

@@ -6,7 +6,6 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
-	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -16,7 +15,9 @@ import (
 type operation struct {
 	hash    uint64
 	encoded []byte
-	// previous is the request's preceding operation on the same id, and ordinal is
+	// partIndex selects one of dispatcher.parts.
+	partIndex int32
+	// previous is the part's preceding operation on the same id, and ordinal is
 	// the number of those.
 	previous     *operation
 	ordinal      uint32
@@ -58,24 +59,60 @@ func (o *operation) failIfPreviousFailed() bool {
 
 var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncoder) }}
 
+// writePart is consecutive operations of a request, with their own idempotency key. Most requests are one part.
+type writePart struct {
+	operationCount int
+	idempotencyKey []byte
+}
+
+// parseParts returns at least one part. Either all have an idempotency key, or none.
+func parseParts(message *lagboundv1.WriteRequest) ([]writePart, error) {
+	if len(message.Parts) == 0 {
+		key, err := request.ParseIdempotencyKey(message.IdempotencyKey)
+		return []writePart{{len(message.Operations), key}}, err
+	}
+	if message.IdempotencyKey != "" {
+		return nil, apierror.New(apierror.InvalidArgument, "idempotency_key and parts are both set, expected one of them")
+	}
+	parts, operationCount := make([]writePart, len(message.Parts)), uint64(0)
+	for i, part := range message.Parts {
+		key, err := request.ParseIdempotencyKey(part.GetIdempotencyKey())
+		if err != nil {
+			return nil, err
+		}
+		if key == nil {
+			return nil, apierror.New(apierror.InvalidArgument, "parts[%d].idempotency_key is empty, expected a key", i)
+		}
+		parts[i], operationCount = writePart{int(part.GetOperationCount()), key}, operationCount+uint64(part.GetOperationCount())
+	}
+	if operationCount != uint64(len(message.Operations)) {
+		return nil, apierror.New(apierror.InvalidArgument, "the operation_count of parts sums to %d, expected the %d of operations",
+			operationCount, len(message.Operations))
+	}
+	return parts, nil
+}
+
 // encodeOperations validates messages. An invalid one gets its error, and the
 // others are encoded into one buffer of about size bytes.
-func encodeOperations(
-	schema *record.Schema, messages []*lagboundv1.Operation, corrections vector.Corrections, size int,
-) []operation {
+func (d *dispatcher) encodeOperations(schema *record.Schema, messages []*lagboundv1.Operation, size int) []operation {
 	encoder := encoderPool.Get().(*request.OperationEncoder)
 	defer encoderPool.Put(encoder)
 	operations := make([]operation, len(messages))
-	latest := make(map[record.Key]*operation, len(messages))
+	latest := make(map[record.Key]*operation, d.parts[0].operationCount)
 	buffer := make([]byte, 0, size)
+	partIndex, partEnd := int32(0), d.parts[0].operationCount
 	for i, message := range messages {
+		for ; i == partEnd; partEnd += d.parts[partIndex].operationCount {
+			partIndex++
+			clear(latest)
+		}
 		current, key := &operations[i], record.NewKey(message.GetId())
-		current.hash = key.Hash()
+		current.hash, current.partIndex = key.Hash(), partIndex
 		if current.previous = latest[key]; current.previous != nil {
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}
 		latest[key] = current
-		encoded, err := encoder.Append(buffer, schema, key, request.CorrectEmbeddings(schema, message, corrections))
+		encoded, err := encoder.Append(buffer, schema, key, request.CorrectEmbeddings(schema, message, d.corrections))
 		if err != nil {
 			current.fail(apierror.From(err, apierror.InvalidArgument))
 			continue

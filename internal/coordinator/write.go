@@ -26,10 +26,9 @@ var errUnverifiedResults = apierror.New(apierror.Unavailable,
 		"start, a write with an idempotency key needs a Lagbound-Call-Start that follows that start",
 ).WithReason(lagboundv1.ErrorReason_ERROR_REASON_UNVERIFIED_RESULTS)
 
-// applyOperations returns one finished operation for each message.
-func (c *Coordinator) applyOperations(
-	ctx context.Context, messages []*lagboundv1.Operation, idempotencyKey string, isElastic bool,
-) ([]operation, error) {
+// applyOperations returns one finished operation for each of write.
+func (c *Coordinator) applyOperations(ctx context.Context, write *lagboundv1.WriteRequest) ([]operation, error) {
+	messages, isElastic := write.Operations, write.Elastic
 	table, err := c.getTable()
 	if err != nil {
 		return nil, err
@@ -57,10 +56,10 @@ func (c *Coordinator) applyOperations(
 	if err := inflight.CheckSocket(ctx); err != nil {
 		return nil, err
 	}
-	if dispatcher.idempotencyKey, err = request.ParseIdempotencyKey(idempotencyKey); err != nil {
+	if dispatcher.parts, err = parseParts(write); err != nil {
 		return nil, err
 	}
-	if idempotencyKey != "" && c.mayLackResult != nil && c.mayLackResult(ctx) {
+	if dispatcher.hasIdempotencyKey() && c.mayLackResult != nil && c.mayLackResult(ctx) {
 		return nil, errUnverifiedResults
 	}
 	ctx, stop, err := c.router.GuardIsolation(ctx)
@@ -71,7 +70,8 @@ func (c *Coordinator) applyOperations(
 	memory := reservation{budget: c.budget, class: getMemoryClass(messages, isElastic)}
 	defer memory.release()
 	// The charge is capped, so that it fits beside the largest request.
-	charge := encodedCopies*size + operationBytes*len(messages) + shardBytes*min(len(messages), len(table.Shards))
+	charge := encodedCopies*size + operationBytes*len(messages) +
+		shardBytes*min(len(messages), len(table.Shards)*len(dispatcher.parts))
 	if err := memory.reserveHeadroom(min(charge, int(c.budget.Limit()/6))); err != nil {
 		return nil, err
 	}
@@ -137,7 +137,8 @@ func getMemoryClass(messages []*lagboundv1.Operation, isElastic bool) memory.Cla
 func (c *Coordinator) applyOperation(
 	ctx context.Context, message *lagboundv1.Operation, idempotencyKey string,
 ) (*lagboundv1.OperationResult, error) {
-	operations, err := c.applyOperations(ctx, []*lagboundv1.Operation{message}, idempotencyKey, false)
+	operations, err := c.applyOperations(ctx,
+		&lagboundv1.WriteRequest{Operations: []*lagboundv1.Operation{message}, IdempotencyKey: idempotencyKey})
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func (c *Coordinator) applyOperation(
 
 // Write applies a batch of operations, each atomic by itself.
 func (c *Coordinator) Write(ctx context.Context, message *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
-	operations, err := c.applyOperations(ctx, message.Operations, message.IdempotencyKey, message.Elastic)
+	operations, err := c.applyOperations(ctx, message)
 	if err != nil {
 		return nil, err
 	}

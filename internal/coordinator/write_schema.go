@@ -25,7 +25,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 	ctx context.Context, d *dispatcher, messages []*lagboundv1.Operation, size int,
 ) []operation {
 	schema := c.cluster.GetState().Schema
-	operations := encodeOperations(schema, messages, d.corrections, size)
+	operations := d.encodeOperations(schema, messages, size)
 	d.setSchema(schema)
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
@@ -39,7 +39,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 			}
 		}
 	} else if current.Version != schema.Version {
-		operations = encodeOperations(current, messages, d.corrections, size)
+		operations = d.encodeOperations(current, messages, size)
 		d.setSchema(current)
 	}
 	return operations
@@ -64,7 +64,7 @@ func selectFailures(operations []operation, isSelected func(*apierror.Error) boo
 func (d *dispatcher) repeatOperations(
 	ctx context.Context, schema *record.Schema, operations []operation, indexes []int, messages []*lagboundv1.Operation, size int,
 ) []operation {
-	repeated := encodeOperations(schema, messages, d.corrections, size)
+	repeated := d.encodeOperations(schema, messages, size)
 	var pending []*operation
 	for i := range repeated {
 		if _, isSelected := slices.BinarySearch(indexes, i); !isSelected || operations[i].mayBeApplied {
@@ -139,7 +139,7 @@ func (c *Coordinator) lookUpFormerEncodings(
 	ctx context.Context, d *dispatcher, operations []operation, messages []*lagboundv1.Operation, size int,
 ) []operation {
 	state, corrections := c.cluster.GetState(), request.GetCorrections(ctx)
-	if d.idempotencyKey == nil || len(state.FormerEmbeddings)+len(corrections) == 0 {
+	if !d.hasIdempotencyKey() || len(state.FormerEmbeddings)+len(corrections) == 0 {
 		return operations
 	}
 	failed := selectFailures(operations, mayDependOnEmbeddings)

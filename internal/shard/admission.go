@@ -79,6 +79,12 @@ func (s *Set) GetApplyDelay() (delay time.Duration) {
 // Propose submits command for admission and then for the log. It blocks only to read stored records.
 // Proposal.Wait returns a refusal.
 func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal {
+	defer r.ProposeQueued()
+	return r.Submit(command, elastic)
+}
+
+// Submit is Propose for one of several commands that should share an entry. ProposeQueued must follow the last.
+func (r *Replica) Submit(command statemachine.Command, elastic bool) *Proposal {
 	proposal := &Proposal{command: command, done: make(chan struct{}), submittedAt: time.Now()}
 	proposal.request = admission.Request{Elastic: elastic}
 	proposal.request.HasDelete, proposal.request.IsDeleteOnly = statemachine.FindDeletes(command)
@@ -105,9 +111,6 @@ func (r *Replica) Propose(command statemachine.Command, elastic bool) *Proposal 
 		r.waitForReportsLocked(now.Add(decision.Delay))
 	}
 	p.mutex.Unlock()
-	if decision.Action == admission.Admit {
-		r.proposeQueued()
-	}
 	return proposal
 }
 
@@ -136,7 +139,7 @@ func (r *Replica) decideWaiting() {
 		r.waitForReportsLocked(now.Add(delay))
 	}
 	p.mutex.Unlock()
-	r.proposeQueued()
+	r.ProposeQueued()
 }
 
 // decideLocked queues proposal for the log, fails it, or tells it to wait.

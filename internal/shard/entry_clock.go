@@ -83,7 +83,7 @@ func (r *Replica) proposeClockEntry() {
 	if isDue {
 		group.ProposeWithMembers(statemachine.EncodeEntry(header, nil), nil, func(result any, err error) {
 			if r.completeEntry(nil, result, err) {
-				go r.proposeQueued()
+				go r.ProposeQueued()
 			}
 		})
 	}

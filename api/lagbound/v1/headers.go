@@ -28,3 +28,7 @@ const ElasticHeader = "lagbound-elastic"
 // PackedEmbeddingsHeader is an HTTP header and a gRPC trailer, with the value "true". The response to a Write has it
 // once every node of the cluster accepts Operation.Float16Embeddings, and base64 embeddings in JSON.
 const PackedEmbeddingsHeader = "lagbound-packed-embeddings"
+
+// WritePartsHeader is a gRPC trailer with the value "true". The response to a Write has it if the node accepts
+// WriteRequest.Parts.
+const WritePartsHeader = "lagbound-write-parts"

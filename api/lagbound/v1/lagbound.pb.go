@@ -1912,7 +1912,10 @@ type WriteRequest struct {
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Marks bulk work, such as an import. It uses only the capacity that other
 	// writes leave, so it is refused with OVERLOADED before they are.
-	Elastic       bool `protobuf:"varint,3,opt,name=elastic,proto3" json:"elastic,omitempty"`
+	Elastic bool `protobuf:"varint,3,opt,name=elastic,proto3" json:"elastic,omitempty"`
+	// Divides operations, in order, into independent writes that only share this call. idempotency_key must then be empty.
+	// A node that accepts parts has the trailer lagbound-write-parts in its response to any Write.
+	Parts         []*WritePart `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,6 +1971,67 @@ func (x *WriteRequest) GetElastic() bool {
 	return false
 }
 
+func (x *WriteRequest) GetParts() []*WritePart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// WritePart applies like a WriteRequest of its own, concurrently with the other parts.
+type WritePart struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OperationCount uint32                 `protobuf:"varint,1,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	// Required.
+	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WritePart) Reset() {
+	*x = WritePart{}
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritePart) ProtoMessage() {}
+
+func (x *WritePart) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritePart.ProtoReflect.Descriptor instead.
+func (*WritePart) Descriptor() ([]byte, []int) {
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WritePart) GetOperationCount() uint32 {
+	if x != nil {
+		return x.OperationCount
+	}
+	return 0
+}
+
+func (x *WritePart) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type OperationResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1984,7 +2048,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2060,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[17]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2073,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{17}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -2056,7 +2120,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2132,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[18]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2145,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{18}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResponse) GetResults() []*OperationResult {
@@ -2101,7 +2165,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2177,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[19]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2190,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{19}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRequest) GetIds() []string {
@@ -2153,7 +2217,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2229,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[20]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2242,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{20}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadResult) GetRecord() *Record {
@@ -2197,7 +2261,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2273,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[21]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2286,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{21}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadResponse) GetRecords() []*ReadResult {
@@ -2241,7 +2305,7 @@ type ValueList struct {
 
 func (x *ValueList) Reset() {
 	*x = ValueList{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2317,7 @@ func (x *ValueList) String() string {
 func (*ValueList) ProtoMessage() {}
 
 func (x *ValueList) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[22]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2330,7 @@ func (x *ValueList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueList.ProtoReflect.Descriptor instead.
 func (*ValueList) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{22}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ValueList) GetValues() []*Value {
@@ -2306,7 +2370,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2382,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[23]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2395,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{23}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Condition) GetEq() *Value {
@@ -2441,7 +2505,7 @@ type TextQuery struct {
 
 func (x *TextQuery) Reset() {
 	*x = TextQuery{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2517,7 @@ func (x *TextQuery) String() string {
 func (*TextQuery) ProtoMessage() {}
 
 func (x *TextQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[24]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2530,7 @@ func (x *TextQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextQuery.ProtoReflect.Descriptor instead.
 func (*TextQuery) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{24}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TextQuery) GetQuery() string {
@@ -2507,7 +2571,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2583,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[25]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2596,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{25}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Filter) GetConditions() map[string]*Condition {
@@ -2554,7 +2618,7 @@ type OrderBy struct {
 
 func (x *OrderBy) Reset() {
 	*x = OrderBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2630,7 @@ func (x *OrderBy) String() string {
 func (*OrderBy) ProtoMessage() {}
 
 func (x *OrderBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[26]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2643,7 @@ func (x *OrderBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderBy.ProtoReflect.Descriptor instead.
 func (*OrderBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{26}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OrderBy) GetField() string {
@@ -2629,7 +2693,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2705,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[27]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2718,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{27}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QueryRequest) GetFilter() map[string]*Condition {
@@ -2773,7 +2837,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2849,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[28]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2862,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{28}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HashRange) GetFirstHash() uint64 {
@@ -2839,7 +2903,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2915,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[29]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2928,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{29}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryResponse) GetRecords() []*Record {
@@ -2972,7 +3036,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3048,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[30]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3061,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{30}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountRequest) GetFilter() map[string]*Condition {
@@ -3054,7 +3118,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3130,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[31]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3143,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{31}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CountResponse) GetCount() uint64 {
@@ -3155,7 +3219,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3231,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[32]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3244,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{32}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Facet) GetLimit() uint32 {
@@ -3227,7 +3291,7 @@ type FacetsRequest struct {
 
 func (x *FacetsRequest) Reset() {
 	*x = FacetsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3303,7 @@ func (x *FacetsRequest) String() string {
 func (*FacetsRequest) ProtoMessage() {}
 
 func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[33]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3316,7 @@ func (x *FacetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsRequest.ProtoReflect.Descriptor instead.
 func (*FacetsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{33}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FacetsRequest) GetFilter() map[string]*Condition {
@@ -3315,7 +3379,7 @@ type FacetBucket struct {
 
 func (x *FacetBucket) Reset() {
 	*x = FacetBucket{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3391,7 @@ func (x *FacetBucket) String() string {
 func (*FacetBucket) ProtoMessage() {}
 
 func (x *FacetBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[34]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3404,7 @@ func (x *FacetBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBucket.ProtoReflect.Descriptor instead.
 func (*FacetBucket) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{34}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FacetBucket) GetValue() string {
@@ -3402,7 +3466,7 @@ type FacetBuckets struct {
 
 func (x *FacetBuckets) Reset() {
 	*x = FacetBuckets{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3478,7 @@ func (x *FacetBuckets) String() string {
 func (*FacetBuckets) ProtoMessage() {}
 
 func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[35]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3491,7 @@ func (x *FacetBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetBuckets.ProtoReflect.Descriptor instead.
 func (*FacetBuckets) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{35}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FacetBuckets) GetBuckets() []*FacetBucket {
@@ -3460,7 +3524,7 @@ type FacetsResponse struct {
 
 func (x *FacetsResponse) Reset() {
 	*x = FacetsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3536,7 @@ func (x *FacetsResponse) String() string {
 func (*FacetsResponse) ProtoMessage() {}
 
 func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[36]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3549,7 @@ func (x *FacetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetsResponse.ProtoReflect.Descriptor instead.
 func (*FacetsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{36}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FacetsResponse) GetCount() uint64 {
@@ -3571,7 +3635,7 @@ type GroupBy struct {
 
 func (x *GroupBy) Reset() {
 	*x = GroupBy{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3647,7 @@ func (x *GroupBy) String() string {
 func (*GroupBy) ProtoMessage() {}
 
 func (x *GroupBy) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[37]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3660,7 @@ func (x *GroupBy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupBy.ProtoReflect.Descriptor instead.
 func (*GroupBy) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{37}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GroupBy) GetField() string {
@@ -3658,7 +3722,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3734,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[38]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3747,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{38}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SearchRequest) GetEmbedding() []float32 {
@@ -3856,7 +3920,7 @@ type Boost struct {
 
 func (x *Boost) Reset() {
 	*x = Boost{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3932,7 @@ func (x *Boost) String() string {
 func (*Boost) ProtoMessage() {}
 
 func (x *Boost) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[39]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3945,7 @@ func (x *Boost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boost.ProtoReflect.Descriptor instead.
 func (*Boost) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{39}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Boost) GetWeight() float64 {
@@ -3925,7 +3989,7 @@ type Decay struct {
 
 func (x *Decay) Reset() {
 	*x = Decay{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4001,7 @@ func (x *Decay) String() string {
 func (*Decay) ProtoMessage() {}
 
 func (x *Decay) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[40]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4014,7 @@ func (x *Decay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decay.ProtoReflect.Descriptor instead.
 func (*Decay) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{40}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Decay) GetField() string {
@@ -3986,7 +4050,7 @@ type Saturate struct {
 
 func (x *Saturate) Reset() {
 	*x = Saturate{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4062,7 @@ func (x *Saturate) String() string {
 func (*Saturate) ProtoMessage() {}
 
 func (x *Saturate) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[41]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4075,7 @@ func (x *Saturate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saturate.ProtoReflect.Descriptor instead.
 func (*Saturate) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{41}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Saturate) GetField() string {
@@ -4059,7 +4123,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4135,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[42]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4148,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{42}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SearchResponse) GetRecords() []*Record {
@@ -4191,7 +4255,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4267,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[43]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4280,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{43}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Profile) GetTotalUs() uint64 {
@@ -4248,7 +4312,7 @@ type NodeProfile struct {
 
 func (x *NodeProfile) Reset() {
 	*x = NodeProfile{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4324,7 @@ func (x *NodeProfile) String() string {
 func (*NodeProfile) ProtoMessage() {}
 
 func (x *NodeProfile) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[44]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4337,7 @@ func (x *NodeProfile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProfile.ProtoReflect.Descriptor instead.
 func (*NodeProfile) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{44}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeProfile) GetNode() string {
@@ -4316,7 +4380,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4392,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[45]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4405,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{45}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SuggestRequest) GetPrefix() string {
@@ -4368,7 +4432,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4444,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[46]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4457,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{46}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SuggestResponse) GetSuggestions() []string {
@@ -4419,7 +4483,7 @@ type CreatePurgeRequest struct {
 
 func (x *CreatePurgeRequest) Reset() {
 	*x = CreatePurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4495,7 @@ func (x *CreatePurgeRequest) String() string {
 func (*CreatePurgeRequest) ProtoMessage() {}
 
 func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[47]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4508,7 @@ func (x *CreatePurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeRequest.ProtoReflect.Descriptor instead.
 func (*CreatePurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{47}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreatePurgeRequest) GetFilter() map[string]*Condition {
@@ -4486,7 +4550,7 @@ type CreatePurgeResponse struct {
 
 func (x *CreatePurgeResponse) Reset() {
 	*x = CreatePurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4562,7 @@ func (x *CreatePurgeResponse) String() string {
 func (*CreatePurgeResponse) ProtoMessage() {}
 
 func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[48]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4575,7 @@ func (x *CreatePurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePurgeResponse.ProtoReflect.Descriptor instead.
 func (*CreatePurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{48}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreatePurgeResponse) GetPurgeId() string {
@@ -4537,7 +4601,7 @@ type GetPurgeRequest struct {
 
 func (x *GetPurgeRequest) Reset() {
 	*x = GetPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4613,7 @@ func (x *GetPurgeRequest) String() string {
 func (*GetPurgeRequest) ProtoMessage() {}
 
 func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[49]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4626,7 @@ func (x *GetPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{49}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetPurgeRequest) GetPurgeId() string {
@@ -4586,7 +4650,7 @@ type GetPurgeResponse struct {
 
 func (x *GetPurgeResponse) Reset() {
 	*x = GetPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4598,7 +4662,7 @@ func (x *GetPurgeResponse) String() string {
 func (*GetPurgeResponse) ProtoMessage() {}
 
 func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[50]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4611,7 +4675,7 @@ func (x *GetPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeResponse.ProtoReflect.Descriptor instead.
 func (*GetPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{50}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetPurgeResponse) GetState() PurgeState {
@@ -4651,7 +4715,7 @@ type CancelPurgeRequest struct {
 
 func (x *CancelPurgeRequest) Reset() {
 	*x = CancelPurgeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4727,7 @@ func (x *CancelPurgeRequest) String() string {
 func (*CancelPurgeRequest) ProtoMessage() {}
 
 func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[51]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4740,7 @@ func (x *CancelPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CancelPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{51}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CancelPurgeRequest) GetPurgeId() string {
@@ -4699,7 +4763,7 @@ type CancelPurgeResponse struct {
 
 func (x *CancelPurgeResponse) Reset() {
 	*x = CancelPurgeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4775,7 @@ func (x *CancelPurgeResponse) String() string {
 func (*CancelPurgeResponse) ProtoMessage() {}
 
 func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[52]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4788,7 @@ func (x *CancelPurgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CancelPurgeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{52}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CancelPurgeResponse) GetState() PurgeState {
@@ -4769,7 +4833,7 @@ type CreateUpdateRequest struct {
 
 func (x *CreateUpdateRequest) Reset() {
 	*x = CreateUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4845,7 @@ func (x *CreateUpdateRequest) String() string {
 func (*CreateUpdateRequest) ProtoMessage() {}
 
 func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[53]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4858,7 @@ func (x *CreateUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CreateUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{53}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CreateUpdateRequest) GetFilter() map[string]*Condition {
@@ -4836,7 +4900,7 @@ type CreateUpdateResponse struct {
 
 func (x *CreateUpdateResponse) Reset() {
 	*x = CreateUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4912,7 @@ func (x *CreateUpdateResponse) String() string {
 func (*CreateUpdateResponse) ProtoMessage() {}
 
 func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[54]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4925,7 @@ func (x *CreateUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CreateUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{54}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CreateUpdateResponse) GetUpdateId() string {
@@ -4887,7 +4951,7 @@ type GetUpdateRequest struct {
 
 func (x *GetUpdateRequest) Reset() {
 	*x = GetUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4899,7 +4963,7 @@ func (x *GetUpdateRequest) String() string {
 func (*GetUpdateRequest) ProtoMessage() {}
 
 func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[55]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4912,7 +4976,7 @@ func (x *GetUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateRequest.ProtoReflect.Descriptor instead.
 func (*GetUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{55}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetUpdateRequest) GetUpdateId() string {
@@ -4937,7 +5001,7 @@ type GetUpdateResponse struct {
 
 func (x *GetUpdateResponse) Reset() {
 	*x = GetUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5013,7 @@ func (x *GetUpdateResponse) String() string {
 func (*GetUpdateResponse) ProtoMessage() {}
 
 func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[56]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5026,7 @@ func (x *GetUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpdateResponse.ProtoReflect.Descriptor instead.
 func (*GetUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{56}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetUpdateResponse) GetState() PurgeState {
@@ -5009,7 +5073,7 @@ type CancelUpdateRequest struct {
 
 func (x *CancelUpdateRequest) Reset() {
 	*x = CancelUpdateRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5021,7 +5085,7 @@ func (x *CancelUpdateRequest) String() string {
 func (*CancelUpdateRequest) ProtoMessage() {}
 
 func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[57]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5034,7 +5098,7 @@ func (x *CancelUpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateRequest.ProtoReflect.Descriptor instead.
 func (*CancelUpdateRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{57}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CancelUpdateRequest) GetUpdateId() string {
@@ -5058,7 +5122,7 @@ type CancelUpdateResponse struct {
 
 func (x *CancelUpdateResponse) Reset() {
 	*x = CancelUpdateResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5134,7 @@ func (x *CancelUpdateResponse) String() string {
 func (*CancelUpdateResponse) ProtoMessage() {}
 
 func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[58]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5147,7 @@ func (x *CancelUpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelUpdateResponse.ProtoReflect.Descriptor instead.
 func (*CancelUpdateResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{58}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CancelUpdateResponse) GetState() PurgeState {
@@ -5136,7 +5200,7 @@ type UpdateStatus struct {
 
 func (x *UpdateStatus) Reset() {
 	*x = UpdateStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5212,7 @@ func (x *UpdateStatus) String() string {
 func (*UpdateStatus) ProtoMessage() {}
 
 func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[59]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5225,7 @@ func (x *UpdateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStatus.ProtoReflect.Descriptor instead.
 func (*UpdateStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{59}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpdateStatus) GetUpdateId() string {
@@ -5214,7 +5278,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5290,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[60]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5303,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{60}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
 }
 
 // record_count counts records. The other counts are summed over replicas.
@@ -5258,7 +5322,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5334,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[61]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5347,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{61}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VerifyResponse) GetConsistent() bool {
@@ -5372,7 +5436,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5384,7 +5448,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[62]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5397,7 +5461,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{62}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5539,7 +5603,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5551,7 +5615,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[63]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5564,7 +5628,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{63}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -5607,7 +5671,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5683,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[64]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5696,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{64}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShardStatus) GetId() uint64 {
@@ -5676,7 +5740,7 @@ type EmbeddingParameters struct {
 
 func (x *EmbeddingParameters) Reset() {
 	*x = EmbeddingParameters{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5752,7 @@ func (x *EmbeddingParameters) String() string {
 func (*EmbeddingParameters) ProtoMessage() {}
 
 func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[65]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5765,7 @@ func (x *EmbeddingParameters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddingParameters.ProtoReflect.Descriptor instead.
 func (*EmbeddingParameters) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{65}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EmbeddingParameters) GetDimensions() uint32 {
@@ -5751,7 +5815,7 @@ type Schema struct {
 
 func (x *Schema) Reset() {
 	*x = Schema{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5763,7 +5827,7 @@ func (x *Schema) String() string {
 func (*Schema) ProtoMessage() {}
 
 func (x *Schema) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[66]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5776,7 +5840,7 @@ func (x *Schema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schema.ProtoReflect.Descriptor instead.
 func (*Schema) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{66}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Schema) GetDimensions() uint32 {
@@ -5855,7 +5919,7 @@ type FieldOptions struct {
 
 func (x *FieldOptions) Reset() {
 	*x = FieldOptions{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +5931,7 @@ func (x *FieldOptions) String() string {
 func (*FieldOptions) ProtoMessage() {}
 
 func (x *FieldOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[67]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +5944,7 @@ func (x *FieldOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldOptions.ProtoReflect.Descriptor instead.
 func (*FieldOptions) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{67}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FieldOptions) GetWeight() float64 {
@@ -5909,7 +5973,7 @@ type TextSettings struct {
 
 func (x *TextSettings) Reset() {
 	*x = TextSettings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5921,7 +5985,7 @@ func (x *TextSettings) String() string {
 func (*TextSettings) ProtoMessage() {}
 
 func (x *TextSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[68]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5934,7 +5998,7 @@ func (x *TextSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextSettings.ProtoReflect.Descriptor instead.
 func (*TextSettings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{68}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TextSettings) GetLanguage() string {
@@ -5960,7 +6024,7 @@ type SynonymGroup struct {
 
 func (x *SynonymGroup) Reset() {
 	*x = SynonymGroup{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5972,7 +6036,7 @@ func (x *SynonymGroup) String() string {
 func (*SynonymGroup) ProtoMessage() {}
 
 func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[69]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5985,7 +6049,7 @@ func (x *SynonymGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SynonymGroup.ProtoReflect.Descriptor instead.
 func (*SynonymGroup) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{69}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SynonymGroup) GetPhrases() []string {
@@ -6009,7 +6073,7 @@ type PurgeStatus struct {
 
 func (x *PurgeStatus) Reset() {
 	*x = PurgeStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6021,7 +6085,7 @@ func (x *PurgeStatus) String() string {
 func (*PurgeStatus) ProtoMessage() {}
 
 func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[70]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6034,7 +6098,7 @@ func (x *PurgeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeStatus.ProtoReflect.Descriptor instead.
 func (*PurgeStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{70}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PurgeStatus) GetPurgeId() string {
@@ -6083,7 +6147,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6095,7 +6159,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[71]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6108,7 +6172,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{71}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *StatusRequest) GetLinearizable() bool {
@@ -6162,7 +6226,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6174,7 +6238,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[72]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6187,7 +6251,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{72}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *StatusResponse) GetRecordCount() uint64 {
@@ -6338,7 +6402,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6350,7 +6414,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[73]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6363,7 +6427,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{73}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
 }
 
 // Route covers the ids whose SHA-256 digest starts with a big-endian uint64
@@ -6379,7 +6443,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6455,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[74]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6468,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{74}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Route) GetFirstHash() uint64 {
@@ -6435,7 +6499,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6447,7 +6511,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[75]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6460,7 +6524,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{75}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -6505,7 +6569,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6517,7 +6581,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[76]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6530,7 +6594,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{76}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *InitRequest) GetSchema() *Schema {
@@ -6592,7 +6656,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6604,7 +6668,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[77]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6617,7 +6681,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{77}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *InitResponse) GetCreated() bool {
@@ -6637,7 +6701,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6649,7 +6713,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[78]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6662,7 +6726,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{78}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ResumeRequest) GetWithout() []string {
@@ -6684,7 +6748,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6696,7 +6760,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[79]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6709,7 +6773,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{79}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ResumeResponse) GetResumedNodes() []string {
@@ -6735,7 +6799,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +6811,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[80]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +6824,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{80}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *DecommissionRequest) GetName() string {
@@ -6778,7 +6842,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6790,7 +6854,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[81]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6803,7 +6867,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{81}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -6814,7 +6878,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6826,7 +6890,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[82]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6839,7 +6903,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{82}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -6852,7 +6916,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6864,7 +6928,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[83]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6877,7 +6941,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{83}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() string {
@@ -6903,7 +6967,7 @@ type PendingUpgrade struct {
 
 func (x *PendingUpgrade) Reset() {
 	*x = PendingUpgrade{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6915,7 +6979,7 @@ func (x *PendingUpgrade) String() string {
 func (*PendingUpgrade) ProtoMessage() {}
 
 func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[84]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6928,7 +6992,7 @@ func (x *PendingUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingUpgrade.ProtoReflect.Descriptor instead.
 func (*PendingUpgrade) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{84}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *PendingUpgrade) GetRelease() string {
@@ -6971,7 +7035,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6983,7 +7047,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[85]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6996,7 +7060,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{85}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RecoverRequest) GetLostNodes() []string {
@@ -7031,7 +7095,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7043,7 +7107,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[86]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7056,7 +7120,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{86}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RecoverResponse) GetRecovered() bool {
@@ -7108,7 +7172,7 @@ type RecoveredShard struct {
 
 func (x *RecoveredShard) Reset() {
 	*x = RecoveredShard{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7120,7 +7184,7 @@ func (x *RecoveredShard) String() string {
 func (*RecoveredShard) ProtoMessage() {}
 
 func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[87]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7133,7 +7197,7 @@ func (x *RecoveredShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredShard.ProtoReflect.Descriptor instead.
 func (*RecoveredShard) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{87}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RecoveredShard) GetId() uint64 {
@@ -7174,7 +7238,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7186,7 +7250,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[88]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7199,7 +7263,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{88}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ForkRequest) GetWithout() []string {
@@ -7217,7 +7281,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7229,7 +7293,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[89]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7242,7 +7306,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{89}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
 }
 
 // Partition is one of count equal ranges of key hashes. count is from 1 to 1,024.
@@ -7256,7 +7320,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7268,7 +7332,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[90]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7281,7 +7345,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{90}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Partition) GetIndex() uint32 {
@@ -7319,7 +7383,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7331,7 +7395,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[91]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7344,7 +7408,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{91}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ReadChangesRequest) GetCursor() string {
@@ -7426,7 +7490,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7438,7 +7502,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[92]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7451,7 +7515,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{92}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Change) GetRecord() *Record {
@@ -7542,7 +7606,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7554,7 +7618,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[93]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7567,7 +7631,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{93}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -7622,7 +7686,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7634,7 +7698,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[94]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7647,7 +7711,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{94}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ReadBackupRequest) GetFirstHash() uint64 {
@@ -7688,7 +7752,7 @@ type BackupEmbeddings struct {
 
 func (x *BackupEmbeddings) Reset() {
 	*x = BackupEmbeddings{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7700,7 +7764,7 @@ func (x *BackupEmbeddings) String() string {
 func (*BackupEmbeddings) ProtoMessage() {}
 
 func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[95]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7713,7 +7777,7 @@ func (x *BackupEmbeddings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEmbeddings.ProtoReflect.Descriptor instead.
 func (*BackupEmbeddings) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{95}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *BackupEmbeddings) GetSchemaVersion() uint64 {
@@ -7762,7 +7826,7 @@ type ReadBackupResponse struct {
 
 func (x *ReadBackupResponse) Reset() {
 	*x = ReadBackupResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7774,7 +7838,7 @@ func (x *ReadBackupResponse) String() string {
 func (*ReadBackupResponse) ProtoMessage() {}
 
 func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[96]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7787,7 +7851,7 @@ func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{96}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ReadBackupResponse) GetRecords() []*Record {
@@ -7839,7 +7903,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7851,7 +7915,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[97]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7864,7 +7928,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{97}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BeginRestoreRequest) GetBackupId() string {
@@ -7900,7 +7964,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7912,7 +7976,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[98]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7925,7 +7989,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{98}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *BeginRestoreResponse) GetDone() bool {
@@ -7953,7 +8017,7 @@ type RestoreRecordsRequest struct {
 
 func (x *RestoreRecordsRequest) Reset() {
 	*x = RestoreRecordsRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7965,7 +8029,7 @@ func (x *RestoreRecordsRequest) String() string {
 func (*RestoreRecordsRequest) ProtoMessage() {}
 
 func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[99]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7978,7 +8042,7 @@ func (x *RestoreRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{99}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *RestoreRecordsRequest) GetBackupId() string {
@@ -8003,7 +8067,7 @@ type RestoreRecordsResponse struct {
 
 func (x *RestoreRecordsResponse) Reset() {
 	*x = RestoreRecordsResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8015,7 +8079,7 @@ func (x *RestoreRecordsResponse) String() string {
 func (*RestoreRecordsResponse) ProtoMessage() {}
 
 func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[100]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8028,7 +8092,7 @@ func (x *RestoreRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRecordsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{100}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
 }
 
 type FinishRestoreRequest struct {
@@ -8042,7 +8106,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8054,7 +8118,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[101]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8067,7 +8131,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{101}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FinishRestoreRequest) GetBackupId() string {
@@ -8093,7 +8157,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8105,7 +8169,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[102]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8118,7 +8182,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{102}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FinishRestoreResponse) GetRecordCount() uint64 {
@@ -8140,7 +8204,7 @@ type AbortRestoreRequest struct {
 
 func (x *AbortRestoreRequest) Reset() {
 	*x = AbortRestoreRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8152,7 +8216,7 @@ func (x *AbortRestoreRequest) String() string {
 func (*AbortRestoreRequest) ProtoMessage() {}
 
 func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[103]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8165,7 +8229,7 @@ func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{103}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *AbortRestoreRequest) GetBackupId() string {
@@ -8192,7 +8256,7 @@ type AbortRestoreResponse struct {
 
 func (x *AbortRestoreResponse) Reset() {
 	*x = AbortRestoreResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8204,7 +8268,7 @@ func (x *AbortRestoreResponse) String() string {
 func (*AbortRestoreResponse) ProtoMessage() {}
 
 func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[104]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8217,7 +8281,7 @@ func (x *AbortRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AbortRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{104}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *AbortRestoreResponse) GetAborted() bool {
@@ -8245,7 +8309,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8257,7 +8321,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[105]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8270,7 +8334,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{105}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *IndexStatus) GetField() string {
@@ -8329,7 +8393,7 @@ type AddIndexRequest struct {
 
 func (x *AddIndexRequest) Reset() {
 	*x = AddIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8341,7 +8405,7 @@ func (x *AddIndexRequest) String() string {
 func (*AddIndexRequest) ProtoMessage() {}
 
 func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[106]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8354,7 +8418,7 @@ func (x *AddIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexRequest.ProtoReflect.Descriptor instead.
 func (*AddIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{106}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *AddIndexRequest) GetField() string {
@@ -8393,7 +8457,7 @@ type AddIndexResponse struct {
 
 func (x *AddIndexResponse) Reset() {
 	*x = AddIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8405,7 +8469,7 @@ func (x *AddIndexResponse) String() string {
 func (*AddIndexResponse) ProtoMessage() {}
 
 func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[107]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8418,7 +8482,7 @@ func (x *AddIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddIndexResponse.ProtoReflect.Descriptor instead.
 func (*AddIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{107}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
 }
 
 type DropIndexRequest struct {
@@ -8430,7 +8494,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8442,7 +8506,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[108]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8455,7 +8519,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{108}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *DropIndexRequest) GetField() string {
@@ -8473,7 +8537,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8485,7 +8549,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[109]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8498,7 +8562,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{109}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
 }
 
 // The other fields are those of EmbeddingParameters.
@@ -8514,7 +8578,7 @@ type AddEmbeddingRequest struct {
 
 func (x *AddEmbeddingRequest) Reset() {
 	*x = AddEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8526,7 +8590,7 @@ func (x *AddEmbeddingRequest) String() string {
 func (*AddEmbeddingRequest) ProtoMessage() {}
 
 func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[110]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8539,7 +8603,7 @@ func (x *AddEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{110}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *AddEmbeddingRequest) GetName() string {
@@ -8578,7 +8642,7 @@ type AddEmbeddingResponse struct {
 
 func (x *AddEmbeddingResponse) Reset() {
 	*x = AddEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8590,7 +8654,7 @@ func (x *AddEmbeddingResponse) String() string {
 func (*AddEmbeddingResponse) ProtoMessage() {}
 
 func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[111]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8603,7 +8667,7 @@ func (x *AddEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*AddEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{111}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
 }
 
 type DropEmbeddingRequest struct {
@@ -8615,7 +8679,7 @@ type DropEmbeddingRequest struct {
 
 func (x *DropEmbeddingRequest) Reset() {
 	*x = DropEmbeddingRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8627,7 +8691,7 @@ func (x *DropEmbeddingRequest) String() string {
 func (*DropEmbeddingRequest) ProtoMessage() {}
 
 func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[112]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8640,7 +8704,7 @@ func (x *DropEmbeddingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingRequest.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{112}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *DropEmbeddingRequest) GetName() string {
@@ -8658,7 +8722,7 @@ type DropEmbeddingResponse struct {
 
 func (x *DropEmbeddingResponse) Reset() {
 	*x = DropEmbeddingResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8670,7 +8734,7 @@ func (x *DropEmbeddingResponse) String() string {
 func (*DropEmbeddingResponse) ProtoMessage() {}
 
 func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[113]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8683,7 +8747,7 @@ func (x *DropEmbeddingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropEmbeddingResponse.ProtoReflect.Descriptor instead.
 func (*DropEmbeddingResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{113}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
 }
 
 // Synonyms apply at once. A new language is built online, and the old index answers until it is ready.
@@ -8696,7 +8760,7 @@ type SetTextRequest struct {
 
 func (x *SetTextRequest) Reset() {
 	*x = SetTextRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8708,7 +8772,7 @@ func (x *SetTextRequest) String() string {
 func (*SetTextRequest) ProtoMessage() {}
 
 func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[114]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8721,7 +8785,7 @@ func (x *SetTextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextRequest.ProtoReflect.Descriptor instead.
 func (*SetTextRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{114}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *SetTextRequest) GetText() *TextSettings {
@@ -8739,7 +8803,7 @@ type SetTextResponse struct {
 
 func (x *SetTextResponse) Reset() {
 	*x = SetTextResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8751,7 +8815,7 @@ func (x *SetTextResponse) String() string {
 func (*SetTextResponse) ProtoMessage() {}
 
 func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[115]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8764,7 +8828,7 @@ func (x *SetTextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTextResponse.ProtoReflect.Descriptor instead.
 func (*SetTextResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{115}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{116}
 }
 
 // Each purge deletes the records whose field is from 1 to the current Unix time.
@@ -8787,7 +8851,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8799,7 +8863,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[116]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8812,7 +8876,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{116}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *SetExpiryRequest) GetField() string {
@@ -8867,7 +8931,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8879,7 +8943,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[117]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8892,7 +8956,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{117}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *Expiry) GetField() string {
@@ -8946,7 +9010,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8958,7 +9022,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[118]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8971,7 +9035,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{118}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *SetExpiryResponse) GetExpiry() *Expiry {
@@ -8989,7 +9053,7 @@ type ClearExpiryRequest struct {
 
 func (x *ClearExpiryRequest) Reset() {
 	*x = ClearExpiryRequest{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9001,7 +9065,7 @@ func (x *ClearExpiryRequest) String() string {
 func (*ClearExpiryRequest) ProtoMessage() {}
 
 func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[119]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9014,7 +9078,7 @@ func (x *ClearExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryRequest.ProtoReflect.Descriptor instead.
 func (*ClearExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{119}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{120}
 }
 
 type ClearExpiryResponse struct {
@@ -9025,7 +9089,7 @@ type ClearExpiryResponse struct {
 
 func (x *ClearExpiryResponse) Reset() {
 	*x = ClearExpiryResponse{}
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9037,7 +9101,7 @@ func (x *ClearExpiryResponse) String() string {
 func (*ClearExpiryResponse) ProtoMessage() {}
 
 func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lagbound_v1_lagbound_proto_msgTypes[120]
+	mi := &file_lagbound_v1_lagbound_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9050,7 +9114,7 @@ func (x *ClearExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearExpiryResponse.ProtoReflect.Descriptor instead.
 func (*ClearExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{120}
+	return file_lagbound_v1_lagbound_proto_rawDescGZIP(), []int{121}
 }
 
 var File_lagbound_v1_lagbound_proto protoreflect.FileDescriptor
@@ -9219,13 +9283,17 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\r\n" +
 	"\v_if_versionB\x11\n" +
-	"\x0f_source_version\"\x89\x01\n" +
+	"\x0f_source_version\"\xb7\x01\n" +
 	"\fWriteRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.lagbound.v1.OperationR\n" +
 	"operations\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
-	"\aelastic\x18\x03 \x01(\bR\aelastic\"\x96\x02\n" +
+	"\aelastic\x18\x03 \x01(\bR\aelastic\x12,\n" +
+	"\x05parts\x18\x04 \x03(\v2\x16.lagbound.v1.WritePartR\x05parts\"]\n" +
+	"\tWritePart\x12'\n" +
+	"\x0foperation_count\x18\x01 \x01(\rR\x0eoperationCount\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x96\x02\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12(\n" +
@@ -10026,7 +10094,7 @@ func file_lagbound_v1_lagbound_proto_rawDescGZIP() []byte {
 }
 
 var file_lagbound_v1_lagbound_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 161)
+var file_lagbound_v1_lagbound_proto_msgTypes = make([]protoimpl.MessageInfo, 162)
 var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(ErrorCode)(0),                  // 0: lagbound.v1.ErrorCode
 	(ErrorReason)(0),                // 1: lagbound.v1.ErrorReason
@@ -10054,399 +10122,401 @@ var file_lagbound_v1_lagbound_proto_goTypes = []any{
 	(*GetResponse)(nil),             // 23: lagbound.v1.GetResponse
 	(*Operation)(nil),               // 24: lagbound.v1.Operation
 	(*WriteRequest)(nil),            // 25: lagbound.v1.WriteRequest
-	(*OperationResult)(nil),         // 26: lagbound.v1.OperationResult
-	(*WriteResponse)(nil),           // 27: lagbound.v1.WriteResponse
-	(*ReadRequest)(nil),             // 28: lagbound.v1.ReadRequest
-	(*ReadResult)(nil),              // 29: lagbound.v1.ReadResult
-	(*ReadResponse)(nil),            // 30: lagbound.v1.ReadResponse
-	(*ValueList)(nil),               // 31: lagbound.v1.ValueList
-	(*Condition)(nil),               // 32: lagbound.v1.Condition
-	(*TextQuery)(nil),               // 33: lagbound.v1.TextQuery
-	(*Filter)(nil),                  // 34: lagbound.v1.Filter
-	(*OrderBy)(nil),                 // 35: lagbound.v1.OrderBy
-	(*QueryRequest)(nil),            // 36: lagbound.v1.QueryRequest
-	(*HashRange)(nil),               // 37: lagbound.v1.HashRange
-	(*QueryResponse)(nil),           // 38: lagbound.v1.QueryResponse
-	(*CountRequest)(nil),            // 39: lagbound.v1.CountRequest
-	(*CountResponse)(nil),           // 40: lagbound.v1.CountResponse
-	(*Facet)(nil),                   // 41: lagbound.v1.Facet
-	(*FacetsRequest)(nil),           // 42: lagbound.v1.FacetsRequest
-	(*FacetBucket)(nil),             // 43: lagbound.v1.FacetBucket
-	(*FacetBuckets)(nil),            // 44: lagbound.v1.FacetBuckets
-	(*FacetsResponse)(nil),          // 45: lagbound.v1.FacetsResponse
-	(*GroupBy)(nil),                 // 46: lagbound.v1.GroupBy
-	(*SearchRequest)(nil),           // 47: lagbound.v1.SearchRequest
-	(*Boost)(nil),                   // 48: lagbound.v1.Boost
-	(*Decay)(nil),                   // 49: lagbound.v1.Decay
-	(*Saturate)(nil),                // 50: lagbound.v1.Saturate
-	(*SearchResponse)(nil),          // 51: lagbound.v1.SearchResponse
-	(*Profile)(nil),                 // 52: lagbound.v1.Profile
-	(*NodeProfile)(nil),             // 53: lagbound.v1.NodeProfile
-	(*SuggestRequest)(nil),          // 54: lagbound.v1.SuggestRequest
-	(*SuggestResponse)(nil),         // 55: lagbound.v1.SuggestResponse
-	(*CreatePurgeRequest)(nil),      // 56: lagbound.v1.CreatePurgeRequest
-	(*CreatePurgeResponse)(nil),     // 57: lagbound.v1.CreatePurgeResponse
-	(*GetPurgeRequest)(nil),         // 58: lagbound.v1.GetPurgeRequest
-	(*GetPurgeResponse)(nil),        // 59: lagbound.v1.GetPurgeResponse
-	(*CancelPurgeRequest)(nil),      // 60: lagbound.v1.CancelPurgeRequest
-	(*CancelPurgeResponse)(nil),     // 61: lagbound.v1.CancelPurgeResponse
-	(*CreateUpdateRequest)(nil),     // 62: lagbound.v1.CreateUpdateRequest
-	(*CreateUpdateResponse)(nil),    // 63: lagbound.v1.CreateUpdateResponse
-	(*GetUpdateRequest)(nil),        // 64: lagbound.v1.GetUpdateRequest
-	(*GetUpdateResponse)(nil),       // 65: lagbound.v1.GetUpdateResponse
-	(*CancelUpdateRequest)(nil),     // 66: lagbound.v1.CancelUpdateRequest
-	(*CancelUpdateResponse)(nil),    // 67: lagbound.v1.CancelUpdateResponse
-	(*UpdateStatus)(nil),            // 68: lagbound.v1.UpdateStatus
-	(*VerifyRequest)(nil),           // 69: lagbound.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 70: lagbound.v1.VerifyResponse
-	(*NodeStatus)(nil),              // 71: lagbound.v1.NodeStatus
-	(*ReplicaStatus)(nil),           // 72: lagbound.v1.ReplicaStatus
-	(*ShardStatus)(nil),             // 73: lagbound.v1.ShardStatus
-	(*EmbeddingParameters)(nil),     // 74: lagbound.v1.EmbeddingParameters
-	(*Schema)(nil),                  // 75: lagbound.v1.Schema
-	(*FieldOptions)(nil),            // 76: lagbound.v1.FieldOptions
-	(*TextSettings)(nil),            // 77: lagbound.v1.TextSettings
-	(*SynonymGroup)(nil),            // 78: lagbound.v1.SynonymGroup
-	(*PurgeStatus)(nil),             // 79: lagbound.v1.PurgeStatus
-	(*StatusRequest)(nil),           // 80: lagbound.v1.StatusRequest
-	(*StatusResponse)(nil),          // 81: lagbound.v1.StatusResponse
-	(*GetRoutesRequest)(nil),        // 82: lagbound.v1.GetRoutesRequest
-	(*Route)(nil),                   // 83: lagbound.v1.Route
-	(*GetRoutesResponse)(nil),       // 84: lagbound.v1.GetRoutesResponse
-	(*InitRequest)(nil),             // 85: lagbound.v1.InitRequest
-	(*InitResponse)(nil),            // 86: lagbound.v1.InitResponse
-	(*ResumeRequest)(nil),           // 87: lagbound.v1.ResumeRequest
-	(*ResumeResponse)(nil),          // 88: lagbound.v1.ResumeResponse
-	(*DecommissionRequest)(nil),     // 89: lagbound.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),    // 90: lagbound.v1.DecommissionResponse
-	(*FinalizeUpgradeRequest)(nil),  // 91: lagbound.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 92: lagbound.v1.FinalizeUpgradeResponse
-	(*PendingUpgrade)(nil),          // 93: lagbound.v1.PendingUpgrade
-	(*RecoverRequest)(nil),          // 94: lagbound.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 95: lagbound.v1.RecoverResponse
-	(*RecoveredShard)(nil),          // 96: lagbound.v1.RecoveredShard
-	(*ForkRequest)(nil),             // 97: lagbound.v1.ForkRequest
-	(*ForkResponse)(nil),            // 98: lagbound.v1.ForkResponse
-	(*Partition)(nil),               // 99: lagbound.v1.Partition
-	(*ReadChangesRequest)(nil),      // 100: lagbound.v1.ReadChangesRequest
-	(*Change)(nil),                  // 101: lagbound.v1.Change
-	(*ReadChangesResponse)(nil),     // 102: lagbound.v1.ReadChangesResponse
-	(*ReadBackupRequest)(nil),       // 103: lagbound.v1.ReadBackupRequest
-	(*BackupEmbeddings)(nil),        // 104: lagbound.v1.BackupEmbeddings
-	(*ReadBackupResponse)(nil),      // 105: lagbound.v1.ReadBackupResponse
-	(*BeginRestoreRequest)(nil),     // 106: lagbound.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),    // 107: lagbound.v1.BeginRestoreResponse
-	(*RestoreRecordsRequest)(nil),   // 108: lagbound.v1.RestoreRecordsRequest
-	(*RestoreRecordsResponse)(nil),  // 109: lagbound.v1.RestoreRecordsResponse
-	(*FinishRestoreRequest)(nil),    // 110: lagbound.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil),   // 111: lagbound.v1.FinishRestoreResponse
-	(*AbortRestoreRequest)(nil),     // 112: lagbound.v1.AbortRestoreRequest
-	(*AbortRestoreResponse)(nil),    // 113: lagbound.v1.AbortRestoreResponse
-	(*IndexStatus)(nil),             // 114: lagbound.v1.IndexStatus
-	(*AddIndexRequest)(nil),         // 115: lagbound.v1.AddIndexRequest
-	(*AddIndexResponse)(nil),        // 116: lagbound.v1.AddIndexResponse
-	(*DropIndexRequest)(nil),        // 117: lagbound.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),       // 118: lagbound.v1.DropIndexResponse
-	(*AddEmbeddingRequest)(nil),     // 119: lagbound.v1.AddEmbeddingRequest
-	(*AddEmbeddingResponse)(nil),    // 120: lagbound.v1.AddEmbeddingResponse
-	(*DropEmbeddingRequest)(nil),    // 121: lagbound.v1.DropEmbeddingRequest
-	(*DropEmbeddingResponse)(nil),   // 122: lagbound.v1.DropEmbeddingResponse
-	(*SetTextRequest)(nil),          // 123: lagbound.v1.SetTextRequest
-	(*SetTextResponse)(nil),         // 124: lagbound.v1.SetTextResponse
-	(*SetExpiryRequest)(nil),        // 125: lagbound.v1.SetExpiryRequest
-	(*Expiry)(nil),                  // 126: lagbound.v1.Expiry
-	(*SetExpiryResponse)(nil),       // 127: lagbound.v1.SetExpiryResponse
-	(*ClearExpiryRequest)(nil),      // 128: lagbound.v1.ClearExpiryRequest
-	(*ClearExpiryResponse)(nil),     // 129: lagbound.v1.ClearExpiryResponse
-	nil,                             // 130: lagbound.v1.Record.FieldsEntry
-	nil,                             // 131: lagbound.v1.Record.EmbeddingsEntry
-	nil,                             // 132: lagbound.v1.PutRequest.FieldsEntry
-	nil,                             // 133: lagbound.v1.PutRequest.EmbeddingsEntry
-	nil,                             // 134: lagbound.v1.PatchRequest.FieldsEntry
-	nil,                             // 135: lagbound.v1.PatchRequest.EmbeddingsEntry
-	nil,                             // 136: lagbound.v1.PatchRequest.IncrementEntry
-	nil,                             // 137: lagbound.v1.PatchResponse.FieldsEntry
-	nil,                             // 138: lagbound.v1.Operation.FieldsEntry
-	nil,                             // 139: lagbound.v1.Operation.EmbeddingsEntry
-	nil,                             // 140: lagbound.v1.Operation.Float16EmbeddingsEntry
-	nil,                             // 141: lagbound.v1.Operation.IncrementEntry
-	nil,                             // 142: lagbound.v1.OperationResult.FieldsEntry
-	nil,                             // 143: lagbound.v1.Filter.ConditionsEntry
-	nil,                             // 144: lagbound.v1.QueryRequest.FilterEntry
-	nil,                             // 145: lagbound.v1.QueryRequest.FacetsEntry
-	nil,                             // 146: lagbound.v1.QueryResponse.CorrectionsEntry
-	nil,                             // 147: lagbound.v1.QueryResponse.FacetsEntry
-	nil,                             // 148: lagbound.v1.CountRequest.FilterEntry
-	nil,                             // 149: lagbound.v1.CountResponse.CorrectionsEntry
-	nil,                             // 150: lagbound.v1.FacetsRequest.FilterEntry
-	nil,                             // 151: lagbound.v1.FacetsRequest.FacetsEntry
-	nil,                             // 152: lagbound.v1.FacetsResponse.FacetsEntry
-	nil,                             // 153: lagbound.v1.FacetsResponse.CorrectionsEntry
-	nil,                             // 154: lagbound.v1.SearchRequest.FilterEntry
-	nil,                             // 155: lagbound.v1.SearchRequest.FacetsEntry
-	nil,                             // 156: lagbound.v1.SearchResponse.CorrectionsEntry
-	nil,                             // 157: lagbound.v1.SearchResponse.FacetsEntry
-	nil,                             // 158: lagbound.v1.NodeProfile.WorkEntry
-	nil,                             // 159: lagbound.v1.NodeProfile.StageUsEntry
-	nil,                             // 160: lagbound.v1.CreatePurgeRequest.FilterEntry
-	nil,                             // 161: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	nil,                             // 162: lagbound.v1.CreateUpdateRequest.FilterEntry
-	nil,                             // 163: lagbound.v1.CreateUpdateRequest.FieldsEntry
-	nil,                             // 164: lagbound.v1.NodeStatus.RefusalCountsEntry
-	nil,                             // 165: lagbound.v1.Schema.FieldsEntry
-	nil,                             // 166: lagbound.v1.Schema.FieldOptionsEntry
-	nil,                             // 167: lagbound.v1.Schema.EmbeddingsEntry
-	nil,                             // 168: lagbound.v1.BackupEmbeddings.DeclaredEntry
-	nil,                             // 169: lagbound.v1.BackupEmbeddings.SerialsEntry
+	(*WritePart)(nil),               // 26: lagbound.v1.WritePart
+	(*OperationResult)(nil),         // 27: lagbound.v1.OperationResult
+	(*WriteResponse)(nil),           // 28: lagbound.v1.WriteResponse
+	(*ReadRequest)(nil),             // 29: lagbound.v1.ReadRequest
+	(*ReadResult)(nil),              // 30: lagbound.v1.ReadResult
+	(*ReadResponse)(nil),            // 31: lagbound.v1.ReadResponse
+	(*ValueList)(nil),               // 32: lagbound.v1.ValueList
+	(*Condition)(nil),               // 33: lagbound.v1.Condition
+	(*TextQuery)(nil),               // 34: lagbound.v1.TextQuery
+	(*Filter)(nil),                  // 35: lagbound.v1.Filter
+	(*OrderBy)(nil),                 // 36: lagbound.v1.OrderBy
+	(*QueryRequest)(nil),            // 37: lagbound.v1.QueryRequest
+	(*HashRange)(nil),               // 38: lagbound.v1.HashRange
+	(*QueryResponse)(nil),           // 39: lagbound.v1.QueryResponse
+	(*CountRequest)(nil),            // 40: lagbound.v1.CountRequest
+	(*CountResponse)(nil),           // 41: lagbound.v1.CountResponse
+	(*Facet)(nil),                   // 42: lagbound.v1.Facet
+	(*FacetsRequest)(nil),           // 43: lagbound.v1.FacetsRequest
+	(*FacetBucket)(nil),             // 44: lagbound.v1.FacetBucket
+	(*FacetBuckets)(nil),            // 45: lagbound.v1.FacetBuckets
+	(*FacetsResponse)(nil),          // 46: lagbound.v1.FacetsResponse
+	(*GroupBy)(nil),                 // 47: lagbound.v1.GroupBy
+	(*SearchRequest)(nil),           // 48: lagbound.v1.SearchRequest
+	(*Boost)(nil),                   // 49: lagbound.v1.Boost
+	(*Decay)(nil),                   // 50: lagbound.v1.Decay
+	(*Saturate)(nil),                // 51: lagbound.v1.Saturate
+	(*SearchResponse)(nil),          // 52: lagbound.v1.SearchResponse
+	(*Profile)(nil),                 // 53: lagbound.v1.Profile
+	(*NodeProfile)(nil),             // 54: lagbound.v1.NodeProfile
+	(*SuggestRequest)(nil),          // 55: lagbound.v1.SuggestRequest
+	(*SuggestResponse)(nil),         // 56: lagbound.v1.SuggestResponse
+	(*CreatePurgeRequest)(nil),      // 57: lagbound.v1.CreatePurgeRequest
+	(*CreatePurgeResponse)(nil),     // 58: lagbound.v1.CreatePurgeResponse
+	(*GetPurgeRequest)(nil),         // 59: lagbound.v1.GetPurgeRequest
+	(*GetPurgeResponse)(nil),        // 60: lagbound.v1.GetPurgeResponse
+	(*CancelPurgeRequest)(nil),      // 61: lagbound.v1.CancelPurgeRequest
+	(*CancelPurgeResponse)(nil),     // 62: lagbound.v1.CancelPurgeResponse
+	(*CreateUpdateRequest)(nil),     // 63: lagbound.v1.CreateUpdateRequest
+	(*CreateUpdateResponse)(nil),    // 64: lagbound.v1.CreateUpdateResponse
+	(*GetUpdateRequest)(nil),        // 65: lagbound.v1.GetUpdateRequest
+	(*GetUpdateResponse)(nil),       // 66: lagbound.v1.GetUpdateResponse
+	(*CancelUpdateRequest)(nil),     // 67: lagbound.v1.CancelUpdateRequest
+	(*CancelUpdateResponse)(nil),    // 68: lagbound.v1.CancelUpdateResponse
+	(*UpdateStatus)(nil),            // 69: lagbound.v1.UpdateStatus
+	(*VerifyRequest)(nil),           // 70: lagbound.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 71: lagbound.v1.VerifyResponse
+	(*NodeStatus)(nil),              // 72: lagbound.v1.NodeStatus
+	(*ReplicaStatus)(nil),           // 73: lagbound.v1.ReplicaStatus
+	(*ShardStatus)(nil),             // 74: lagbound.v1.ShardStatus
+	(*EmbeddingParameters)(nil),     // 75: lagbound.v1.EmbeddingParameters
+	(*Schema)(nil),                  // 76: lagbound.v1.Schema
+	(*FieldOptions)(nil),            // 77: lagbound.v1.FieldOptions
+	(*TextSettings)(nil),            // 78: lagbound.v1.TextSettings
+	(*SynonymGroup)(nil),            // 79: lagbound.v1.SynonymGroup
+	(*PurgeStatus)(nil),             // 80: lagbound.v1.PurgeStatus
+	(*StatusRequest)(nil),           // 81: lagbound.v1.StatusRequest
+	(*StatusResponse)(nil),          // 82: lagbound.v1.StatusResponse
+	(*GetRoutesRequest)(nil),        // 83: lagbound.v1.GetRoutesRequest
+	(*Route)(nil),                   // 84: lagbound.v1.Route
+	(*GetRoutesResponse)(nil),       // 85: lagbound.v1.GetRoutesResponse
+	(*InitRequest)(nil),             // 86: lagbound.v1.InitRequest
+	(*InitResponse)(nil),            // 87: lagbound.v1.InitResponse
+	(*ResumeRequest)(nil),           // 88: lagbound.v1.ResumeRequest
+	(*ResumeResponse)(nil),          // 89: lagbound.v1.ResumeResponse
+	(*DecommissionRequest)(nil),     // 90: lagbound.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),    // 91: lagbound.v1.DecommissionResponse
+	(*FinalizeUpgradeRequest)(nil),  // 92: lagbound.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 93: lagbound.v1.FinalizeUpgradeResponse
+	(*PendingUpgrade)(nil),          // 94: lagbound.v1.PendingUpgrade
+	(*RecoverRequest)(nil),          // 95: lagbound.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 96: lagbound.v1.RecoverResponse
+	(*RecoveredShard)(nil),          // 97: lagbound.v1.RecoveredShard
+	(*ForkRequest)(nil),             // 98: lagbound.v1.ForkRequest
+	(*ForkResponse)(nil),            // 99: lagbound.v1.ForkResponse
+	(*Partition)(nil),               // 100: lagbound.v1.Partition
+	(*ReadChangesRequest)(nil),      // 101: lagbound.v1.ReadChangesRequest
+	(*Change)(nil),                  // 102: lagbound.v1.Change
+	(*ReadChangesResponse)(nil),     // 103: lagbound.v1.ReadChangesResponse
+	(*ReadBackupRequest)(nil),       // 104: lagbound.v1.ReadBackupRequest
+	(*BackupEmbeddings)(nil),        // 105: lagbound.v1.BackupEmbeddings
+	(*ReadBackupResponse)(nil),      // 106: lagbound.v1.ReadBackupResponse
+	(*BeginRestoreRequest)(nil),     // 107: lagbound.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),    // 108: lagbound.v1.BeginRestoreResponse
+	(*RestoreRecordsRequest)(nil),   // 109: lagbound.v1.RestoreRecordsRequest
+	(*RestoreRecordsResponse)(nil),  // 110: lagbound.v1.RestoreRecordsResponse
+	(*FinishRestoreRequest)(nil),    // 111: lagbound.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil),   // 112: lagbound.v1.FinishRestoreResponse
+	(*AbortRestoreRequest)(nil),     // 113: lagbound.v1.AbortRestoreRequest
+	(*AbortRestoreResponse)(nil),    // 114: lagbound.v1.AbortRestoreResponse
+	(*IndexStatus)(nil),             // 115: lagbound.v1.IndexStatus
+	(*AddIndexRequest)(nil),         // 116: lagbound.v1.AddIndexRequest
+	(*AddIndexResponse)(nil),        // 117: lagbound.v1.AddIndexResponse
+	(*DropIndexRequest)(nil),        // 118: lagbound.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),       // 119: lagbound.v1.DropIndexResponse
+	(*AddEmbeddingRequest)(nil),     // 120: lagbound.v1.AddEmbeddingRequest
+	(*AddEmbeddingResponse)(nil),    // 121: lagbound.v1.AddEmbeddingResponse
+	(*DropEmbeddingRequest)(nil),    // 122: lagbound.v1.DropEmbeddingRequest
+	(*DropEmbeddingResponse)(nil),   // 123: lagbound.v1.DropEmbeddingResponse
+	(*SetTextRequest)(nil),          // 124: lagbound.v1.SetTextRequest
+	(*SetTextResponse)(nil),         // 125: lagbound.v1.SetTextResponse
+	(*SetExpiryRequest)(nil),        // 126: lagbound.v1.SetExpiryRequest
+	(*Expiry)(nil),                  // 127: lagbound.v1.Expiry
+	(*SetExpiryResponse)(nil),       // 128: lagbound.v1.SetExpiryResponse
+	(*ClearExpiryRequest)(nil),      // 129: lagbound.v1.ClearExpiryRequest
+	(*ClearExpiryResponse)(nil),     // 130: lagbound.v1.ClearExpiryResponse
+	nil,                             // 131: lagbound.v1.Record.FieldsEntry
+	nil,                             // 132: lagbound.v1.Record.EmbeddingsEntry
+	nil,                             // 133: lagbound.v1.PutRequest.FieldsEntry
+	nil,                             // 134: lagbound.v1.PutRequest.EmbeddingsEntry
+	nil,                             // 135: lagbound.v1.PatchRequest.FieldsEntry
+	nil,                             // 136: lagbound.v1.PatchRequest.EmbeddingsEntry
+	nil,                             // 137: lagbound.v1.PatchRequest.IncrementEntry
+	nil,                             // 138: lagbound.v1.PatchResponse.FieldsEntry
+	nil,                             // 139: lagbound.v1.Operation.FieldsEntry
+	nil,                             // 140: lagbound.v1.Operation.EmbeddingsEntry
+	nil,                             // 141: lagbound.v1.Operation.Float16EmbeddingsEntry
+	nil,                             // 142: lagbound.v1.Operation.IncrementEntry
+	nil,                             // 143: lagbound.v1.OperationResult.FieldsEntry
+	nil,                             // 144: lagbound.v1.Filter.ConditionsEntry
+	nil,                             // 145: lagbound.v1.QueryRequest.FilterEntry
+	nil,                             // 146: lagbound.v1.QueryRequest.FacetsEntry
+	nil,                             // 147: lagbound.v1.QueryResponse.CorrectionsEntry
+	nil,                             // 148: lagbound.v1.QueryResponse.FacetsEntry
+	nil,                             // 149: lagbound.v1.CountRequest.FilterEntry
+	nil,                             // 150: lagbound.v1.CountResponse.CorrectionsEntry
+	nil,                             // 151: lagbound.v1.FacetsRequest.FilterEntry
+	nil,                             // 152: lagbound.v1.FacetsRequest.FacetsEntry
+	nil,                             // 153: lagbound.v1.FacetsResponse.FacetsEntry
+	nil,                             // 154: lagbound.v1.FacetsResponse.CorrectionsEntry
+	nil,                             // 155: lagbound.v1.SearchRequest.FilterEntry
+	nil,                             // 156: lagbound.v1.SearchRequest.FacetsEntry
+	nil,                             // 157: lagbound.v1.SearchResponse.CorrectionsEntry
+	nil,                             // 158: lagbound.v1.SearchResponse.FacetsEntry
+	nil,                             // 159: lagbound.v1.NodeProfile.WorkEntry
+	nil,                             // 160: lagbound.v1.NodeProfile.StageUsEntry
+	nil,                             // 161: lagbound.v1.CreatePurgeRequest.FilterEntry
+	nil,                             // 162: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	nil,                             // 163: lagbound.v1.CreateUpdateRequest.FilterEntry
+	nil,                             // 164: lagbound.v1.CreateUpdateRequest.FieldsEntry
+	nil,                             // 165: lagbound.v1.NodeStatus.RefusalCountsEntry
+	nil,                             // 166: lagbound.v1.Schema.FieldsEntry
+	nil,                             // 167: lagbound.v1.Schema.FieldOptionsEntry
+	nil,                             // 168: lagbound.v1.Schema.EmbeddingsEntry
+	nil,                             // 169: lagbound.v1.BackupEmbeddings.DeclaredEntry
+	nil,                             // 170: lagbound.v1.BackupEmbeddings.SerialsEntry
 }
 var file_lagbound_v1_lagbound_proto_depIdxs = []int32{
 	0,   // 0: lagbound.v1.Error.code:type_name -> lagbound.v1.ErrorCode
 	1,   // 1: lagbound.v1.Error.reason:type_name -> lagbound.v1.ErrorReason
 	13,  // 2: lagbound.v1.Value.keyword_list:type_name -> lagbound.v1.KeywordList
 	11,  // 3: lagbound.v1.Value.geo_point:type_name -> lagbound.v1.GeoPoint
-	130, // 4: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
-	131, // 5: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
-	132, // 6: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
-	133, // 7: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
-	134, // 8: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
-	135, // 9: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
-	136, // 10: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
-	137, // 11: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
+	131, // 4: lagbound.v1.Record.fields:type_name -> lagbound.v1.Record.FieldsEntry
+	132, // 5: lagbound.v1.Record.embeddings:type_name -> lagbound.v1.Record.EmbeddingsEntry
+	133, // 6: lagbound.v1.PutRequest.fields:type_name -> lagbound.v1.PutRequest.FieldsEntry
+	134, // 7: lagbound.v1.PutRequest.embeddings:type_name -> lagbound.v1.PutRequest.EmbeddingsEntry
+	135, // 8: lagbound.v1.PatchRequest.fields:type_name -> lagbound.v1.PatchRequest.FieldsEntry
+	136, // 9: lagbound.v1.PatchRequest.embeddings:type_name -> lagbound.v1.PatchRequest.EmbeddingsEntry
+	137, // 10: lagbound.v1.PatchRequest.increment:type_name -> lagbound.v1.PatchRequest.IncrementEntry
+	138, // 11: lagbound.v1.PatchResponse.fields:type_name -> lagbound.v1.PatchResponse.FieldsEntry
 	15,  // 12: lagbound.v1.GetResponse.record:type_name -> lagbound.v1.Record
 	2,   // 13: lagbound.v1.Operation.op:type_name -> lagbound.v1.OperationKind
-	138, // 14: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
-	139, // 15: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
-	140, // 16: lagbound.v1.Operation.float16_embeddings:type_name -> lagbound.v1.Operation.Float16EmbeddingsEntry
-	141, // 17: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
+	139, // 14: lagbound.v1.Operation.fields:type_name -> lagbound.v1.Operation.FieldsEntry
+	140, // 15: lagbound.v1.Operation.embeddings:type_name -> lagbound.v1.Operation.EmbeddingsEntry
+	141, // 16: lagbound.v1.Operation.float16_embeddings:type_name -> lagbound.v1.Operation.Float16EmbeddingsEntry
+	142, // 17: lagbound.v1.Operation.increment:type_name -> lagbound.v1.Operation.IncrementEntry
 	24,  // 18: lagbound.v1.WriteRequest.operations:type_name -> lagbound.v1.Operation
-	9,   // 19: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
-	142, // 20: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
-	26,  // 21: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
-	15,  // 22: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
-	29,  // 23: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
-	10,  // 24: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
-	10,  // 25: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
-	31,  // 26: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
-	31,  // 27: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
-	10,  // 28: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
-	10,  // 29: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
-	10,  // 30: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
-	10,  // 31: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
-	31,  // 32: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
-	34,  // 33: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
-	12,  // 34: lagbound.v1.Condition.within:type_name -> lagbound.v1.Circle
-	33,  // 35: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
-	3,   // 36: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
-	143, // 37: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
-	11,  // 38: lagbound.v1.OrderBy.near:type_name -> lagbound.v1.GeoPoint
-	144, // 39: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
-	35,  // 40: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
-	35,  // 41: lagbound.v1.QueryRequest.then_by:type_name -> lagbound.v1.OrderBy
-	4,   // 42: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
-	145, // 43: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
-	13,  // 44: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	15,  // 45: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
-	37,  // 46: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 47: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
-	146, // 48: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
-	147, // 49: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
-	52,  // 50: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
-	148, // 51: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
-	4,   // 52: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
-	37,  // 53: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 54: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
-	149, // 55: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
-	10,  // 56: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
-	150, // 57: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
-	151, // 58: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
-	4,   // 59: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
-	10,  // 60: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
-	10,  // 61: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
-	10,  // 62: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
-	43,  // 63: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
-	152, // 64: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
-	37,  // 65: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 66: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
-	153, // 67: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
-	154, // 68: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
-	4,   // 69: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
-	46,  // 70: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
-	33,  // 71: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
-	155, // 72: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
-	13,  // 73: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
-	48,  // 74: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
-	34,  // 75: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
-	49,  // 76: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
-	50,  // 77: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
-	10,  // 78: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
-	15,  // 79: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
-	37,  // 80: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	3,   // 81: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
-	156, // 82: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
-	157, // 83: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
-	52,  // 84: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
-	53,  // 85: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
-	158, // 86: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
-	159, // 87: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
-	160, // 88: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
-	161, // 89: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
-	5,   // 90: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 91: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
-	162, // 92: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
-	163, // 93: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
-	5,   // 94: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 95: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
-	5,   // 96: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
-	6,   // 97: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
-	164, // 98: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
-	7,   // 99: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
-	72,  // 100: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
-	165, // 101: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
-	77,  // 102: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
-	166, // 103: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
-	167, // 104: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
-	78,  // 105: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
-	5,   // 106: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
-	71,  // 107: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
-	73,  // 108: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
-	75,  // 109: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
-	114, // 110: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
-	126, // 111: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
-	79,  // 112: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
-	93,  // 113: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
-	68,  // 114: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
-	104, // 115: lagbound.v1.StatusResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	83,  // 116: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
-	75,  // 117: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
-	96,  // 118: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
-	99,  // 119: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
-	15,  // 120: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
-	101, // 121: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
-	37,  // 122: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
-	168, // 123: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
-	169, // 124: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
-	15,  // 125: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
-	104, // 126: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
-	75,  // 127: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
-	15,  // 128: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
-	8,   // 129: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
-	77,  // 130: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
-	126, // 131: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
-	10,  // 132: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 133: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 134: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 135: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 136: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 137: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 138: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
-	10,  // 139: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
-	14,  // 140: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
-	10,  // 141: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
-	32,  // 142: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 143: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 144: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 145: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 146: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 147: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	13,  // 148: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 149: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 150: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	44,  // 151: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	13,  // 152: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	32,  // 153: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	41,  // 154: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
-	13,  // 155: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
-	44,  // 156: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
-	32,  // 157: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 158: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
-	32,  // 159: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
-	10,  // 160: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
-	76,  // 161: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
-	74,  // 162: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	74,  // 163: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
-	16,  // 164: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
-	18,  // 165: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
-	20,  // 166: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
-	22,  // 167: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
-	25,  // 168: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
-	28,  // 169: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
-	36,  // 170: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
-	39,  // 171: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
-	42,  // 172: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
-	47,  // 173: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
-	54,  // 174: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
-	56,  // 175: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
-	58,  // 176: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
-	60,  // 177: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
-	62,  // 178: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
-	64,  // 179: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
-	66,  // 180: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
-	69,  // 181: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
-	80,  // 182: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
-	82,  // 183: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
-	85,  // 184: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
-	87,  // 185: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
-	89,  // 186: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
-	91,  // 187: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
-	94,  // 188: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
-	97,  // 189: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
-	100, // 190: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
-	103, // 191: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
-	106, // 192: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
-	108, // 193: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
-	110, // 194: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
-	112, // 195: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
-	115, // 196: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
-	117, // 197: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
-	123, // 198: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
-	119, // 199: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
-	121, // 200: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
-	125, // 201: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
-	128, // 202: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
-	17,  // 203: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
-	19,  // 204: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
-	21,  // 205: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
-	23,  // 206: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
-	27,  // 207: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
-	30,  // 208: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
-	38,  // 209: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
-	40,  // 210: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
-	45,  // 211: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
-	51,  // 212: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
-	55,  // 213: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
-	57,  // 214: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
-	59,  // 215: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
-	61,  // 216: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
-	63,  // 217: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
-	65,  // 218: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
-	67,  // 219: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
-	70,  // 220: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
-	81,  // 221: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
-	84,  // 222: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
-	86,  // 223: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
-	88,  // 224: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
-	90,  // 225: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
-	92,  // 226: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
-	95,  // 227: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
-	98,  // 228: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
-	102, // 229: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
-	105, // 230: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
-	107, // 231: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
-	109, // 232: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
-	111, // 233: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
-	113, // 234: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
-	116, // 235: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
-	118, // 236: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
-	124, // 237: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
-	120, // 238: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
-	122, // 239: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
-	127, // 240: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
-	129, // 241: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
-	203, // [203:242] is the sub-list for method output_type
-	164, // [164:203] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	26,  // 19: lagbound.v1.WriteRequest.parts:type_name -> lagbound.v1.WritePart
+	9,   // 20: lagbound.v1.OperationResult.error:type_name -> lagbound.v1.Error
+	143, // 21: lagbound.v1.OperationResult.fields:type_name -> lagbound.v1.OperationResult.FieldsEntry
+	27,  // 22: lagbound.v1.WriteResponse.results:type_name -> lagbound.v1.OperationResult
+	15,  // 23: lagbound.v1.ReadResult.record:type_name -> lagbound.v1.Record
+	30,  // 24: lagbound.v1.ReadResponse.records:type_name -> lagbound.v1.ReadResult
+	10,  // 25: lagbound.v1.ValueList.values:type_name -> lagbound.v1.Value
+	10,  // 26: lagbound.v1.Condition.eq:type_name -> lagbound.v1.Value
+	32,  // 27: lagbound.v1.Condition.in:type_name -> lagbound.v1.ValueList
+	32,  // 28: lagbound.v1.Condition.not_in:type_name -> lagbound.v1.ValueList
+	10,  // 29: lagbound.v1.Condition.gt:type_name -> lagbound.v1.Value
+	10,  // 30: lagbound.v1.Condition.gte:type_name -> lagbound.v1.Value
+	10,  // 31: lagbound.v1.Condition.lt:type_name -> lagbound.v1.Value
+	10,  // 32: lagbound.v1.Condition.lte:type_name -> lagbound.v1.Value
+	32,  // 33: lagbound.v1.Condition.all:type_name -> lagbound.v1.ValueList
+	35,  // 34: lagbound.v1.Condition.any_of:type_name -> lagbound.v1.Filter
+	12,  // 35: lagbound.v1.Condition.within:type_name -> lagbound.v1.Circle
+	34,  // 36: lagbound.v1.Condition.text:type_name -> lagbound.v1.TextQuery
+	3,   // 37: lagbound.v1.TextQuery.match:type_name -> lagbound.v1.TextMatch
+	144, // 38: lagbound.v1.Filter.conditions:type_name -> lagbound.v1.Filter.ConditionsEntry
+	11,  // 39: lagbound.v1.OrderBy.near:type_name -> lagbound.v1.GeoPoint
+	145, // 40: lagbound.v1.QueryRequest.filter:type_name -> lagbound.v1.QueryRequest.FilterEntry
+	36,  // 41: lagbound.v1.QueryRequest.order_by:type_name -> lagbound.v1.OrderBy
+	36,  // 42: lagbound.v1.QueryRequest.then_by:type_name -> lagbound.v1.OrderBy
+	4,   // 43: lagbound.v1.QueryRequest.consistency:type_name -> lagbound.v1.Consistency
+	146, // 44: lagbound.v1.QueryRequest.facets:type_name -> lagbound.v1.QueryRequest.FacetsEntry
+	13,  // 45: lagbound.v1.QueryRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	15,  // 46: lagbound.v1.QueryResponse.records:type_name -> lagbound.v1.Record
+	38,  // 47: lagbound.v1.QueryResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 48: lagbound.v1.QueryResponse.text_match:type_name -> lagbound.v1.TextMatch
+	147, // 49: lagbound.v1.QueryResponse.corrections:type_name -> lagbound.v1.QueryResponse.CorrectionsEntry
+	148, // 50: lagbound.v1.QueryResponse.facets:type_name -> lagbound.v1.QueryResponse.FacetsEntry
+	53,  // 51: lagbound.v1.QueryResponse.profile:type_name -> lagbound.v1.Profile
+	149, // 52: lagbound.v1.CountRequest.filter:type_name -> lagbound.v1.CountRequest.FilterEntry
+	4,   // 53: lagbound.v1.CountRequest.consistency:type_name -> lagbound.v1.Consistency
+	38,  // 54: lagbound.v1.CountResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 55: lagbound.v1.CountResponse.text_match:type_name -> lagbound.v1.TextMatch
+	150, // 56: lagbound.v1.CountResponse.corrections:type_name -> lagbound.v1.CountResponse.CorrectionsEntry
+	10,  // 57: lagbound.v1.Facet.typed_boundaries:type_name -> lagbound.v1.Value
+	151, // 58: lagbound.v1.FacetsRequest.filter:type_name -> lagbound.v1.FacetsRequest.FilterEntry
+	152, // 59: lagbound.v1.FacetsRequest.facets:type_name -> lagbound.v1.FacetsRequest.FacetsEntry
+	4,   // 60: lagbound.v1.FacetsRequest.consistency:type_name -> lagbound.v1.Consistency
+	10,  // 61: lagbound.v1.FacetBucket.typed_value:type_name -> lagbound.v1.Value
+	10,  // 62: lagbound.v1.FacetBucket.typed_gte:type_name -> lagbound.v1.Value
+	10,  // 63: lagbound.v1.FacetBucket.typed_lt:type_name -> lagbound.v1.Value
+	44,  // 64: lagbound.v1.FacetBuckets.buckets:type_name -> lagbound.v1.FacetBucket
+	153, // 65: lagbound.v1.FacetsResponse.facets:type_name -> lagbound.v1.FacetsResponse.FacetsEntry
+	38,  // 66: lagbound.v1.FacetsResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 67: lagbound.v1.FacetsResponse.text_match:type_name -> lagbound.v1.TextMatch
+	154, // 68: lagbound.v1.FacetsResponse.corrections:type_name -> lagbound.v1.FacetsResponse.CorrectionsEntry
+	155, // 69: lagbound.v1.SearchRequest.filter:type_name -> lagbound.v1.SearchRequest.FilterEntry
+	4,   // 70: lagbound.v1.SearchRequest.consistency:type_name -> lagbound.v1.Consistency
+	47,  // 71: lagbound.v1.SearchRequest.group_by:type_name -> lagbound.v1.GroupBy
+	34,  // 72: lagbound.v1.SearchRequest.text:type_name -> lagbound.v1.TextQuery
+	156, // 73: lagbound.v1.SearchRequest.facets:type_name -> lagbound.v1.SearchRequest.FacetsEntry
+	13,  // 74: lagbound.v1.SearchRequest.with_fields:type_name -> lagbound.v1.KeywordList
+	49,  // 75: lagbound.v1.SearchRequest.boosts:type_name -> lagbound.v1.Boost
+	35,  // 76: lagbound.v1.Boost.filter:type_name -> lagbound.v1.Filter
+	50,  // 77: lagbound.v1.Boost.decay:type_name -> lagbound.v1.Decay
+	51,  // 78: lagbound.v1.Boost.saturate:type_name -> lagbound.v1.Saturate
+	10,  // 79: lagbound.v1.Decay.origin:type_name -> lagbound.v1.Value
+	15,  // 80: lagbound.v1.SearchResponse.records:type_name -> lagbound.v1.Record
+	38,  // 81: lagbound.v1.SearchResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	3,   // 82: lagbound.v1.SearchResponse.text_match:type_name -> lagbound.v1.TextMatch
+	157, // 83: lagbound.v1.SearchResponse.corrections:type_name -> lagbound.v1.SearchResponse.CorrectionsEntry
+	158, // 84: lagbound.v1.SearchResponse.facets:type_name -> lagbound.v1.SearchResponse.FacetsEntry
+	53,  // 85: lagbound.v1.SearchResponse.profile:type_name -> lagbound.v1.Profile
+	54,  // 86: lagbound.v1.Profile.nodes:type_name -> lagbound.v1.NodeProfile
+	159, // 87: lagbound.v1.NodeProfile.work:type_name -> lagbound.v1.NodeProfile.WorkEntry
+	160, // 88: lagbound.v1.NodeProfile.stage_us:type_name -> lagbound.v1.NodeProfile.StageUsEntry
+	161, // 89: lagbound.v1.CreatePurgeRequest.filter:type_name -> lagbound.v1.CreatePurgeRequest.FilterEntry
+	162, // 90: lagbound.v1.CreatePurgeRequest.legacy_filter:type_name -> lagbound.v1.CreatePurgeRequest.LegacyFilterEntry
+	5,   // 91: lagbound.v1.GetPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 92: lagbound.v1.CancelPurgeResponse.state:type_name -> lagbound.v1.PurgeState
+	163, // 93: lagbound.v1.CreateUpdateRequest.filter:type_name -> lagbound.v1.CreateUpdateRequest.FilterEntry
+	164, // 94: lagbound.v1.CreateUpdateRequest.fields:type_name -> lagbound.v1.CreateUpdateRequest.FieldsEntry
+	5,   // 95: lagbound.v1.GetUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 96: lagbound.v1.CancelUpdateResponse.state:type_name -> lagbound.v1.PurgeState
+	5,   // 97: lagbound.v1.UpdateStatus.state:type_name -> lagbound.v1.PurgeState
+	6,   // 98: lagbound.v1.NodeStatus.state:type_name -> lagbound.v1.NodeState
+	165, // 99: lagbound.v1.NodeStatus.refusal_counts:type_name -> lagbound.v1.NodeStatus.RefusalCountsEntry
+	7,   // 100: lagbound.v1.ReplicaStatus.state:type_name -> lagbound.v1.ReplicaState
+	73,  // 101: lagbound.v1.ShardStatus.replicas:type_name -> lagbound.v1.ReplicaStatus
+	166, // 102: lagbound.v1.Schema.fields:type_name -> lagbound.v1.Schema.FieldsEntry
+	78,  // 103: lagbound.v1.Schema.text:type_name -> lagbound.v1.TextSettings
+	167, // 104: lagbound.v1.Schema.field_options:type_name -> lagbound.v1.Schema.FieldOptionsEntry
+	168, // 105: lagbound.v1.Schema.embeddings:type_name -> lagbound.v1.Schema.EmbeddingsEntry
+	79,  // 106: lagbound.v1.TextSettings.synonyms:type_name -> lagbound.v1.SynonymGroup
+	5,   // 107: lagbound.v1.PurgeStatus.state:type_name -> lagbound.v1.PurgeState
+	72,  // 108: lagbound.v1.StatusResponse.nodes:type_name -> lagbound.v1.NodeStatus
+	74,  // 109: lagbound.v1.StatusResponse.shards:type_name -> lagbound.v1.ShardStatus
+	76,  // 110: lagbound.v1.StatusResponse.schema:type_name -> lagbound.v1.Schema
+	115, // 111: lagbound.v1.StatusResponse.indexes:type_name -> lagbound.v1.IndexStatus
+	127, // 112: lagbound.v1.StatusResponse.expiry:type_name -> lagbound.v1.Expiry
+	80,  // 113: lagbound.v1.StatusResponse.purges:type_name -> lagbound.v1.PurgeStatus
+	94,  // 114: lagbound.v1.StatusResponse.pending_upgrade:type_name -> lagbound.v1.PendingUpgrade
+	69,  // 115: lagbound.v1.StatusResponse.updates:type_name -> lagbound.v1.UpdateStatus
+	105, // 116: lagbound.v1.StatusResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	84,  // 117: lagbound.v1.GetRoutesResponse.routes:type_name -> lagbound.v1.Route
+	76,  // 118: lagbound.v1.InitRequest.schema:type_name -> lagbound.v1.Schema
+	97,  // 119: lagbound.v1.RecoverResponse.shards:type_name -> lagbound.v1.RecoveredShard
+	100, // 120: lagbound.v1.ReadChangesRequest.partition:type_name -> lagbound.v1.Partition
+	15,  // 121: lagbound.v1.Change.record:type_name -> lagbound.v1.Record
+	102, // 122: lagbound.v1.ReadChangesResponse.changes:type_name -> lagbound.v1.Change
+	38,  // 123: lagbound.v1.ReadChangesResponse.missing_ranges:type_name -> lagbound.v1.HashRange
+	169, // 124: lagbound.v1.BackupEmbeddings.declared:type_name -> lagbound.v1.BackupEmbeddings.DeclaredEntry
+	170, // 125: lagbound.v1.BackupEmbeddings.serials:type_name -> lagbound.v1.BackupEmbeddings.SerialsEntry
+	15,  // 126: lagbound.v1.ReadBackupResponse.records:type_name -> lagbound.v1.Record
+	105, // 127: lagbound.v1.ReadBackupResponse.embeddings:type_name -> lagbound.v1.BackupEmbeddings
+	76,  // 128: lagbound.v1.BeginRestoreRequest.schema:type_name -> lagbound.v1.Schema
+	15,  // 129: lagbound.v1.RestoreRecordsRequest.records:type_name -> lagbound.v1.Record
+	8,   // 130: lagbound.v1.IndexStatus.state:type_name -> lagbound.v1.IndexState
+	78,  // 131: lagbound.v1.SetTextRequest.text:type_name -> lagbound.v1.TextSettings
+	127, // 132: lagbound.v1.SetExpiryResponse.expiry:type_name -> lagbound.v1.Expiry
+	10,  // 133: lagbound.v1.Record.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 134: lagbound.v1.Record.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 135: lagbound.v1.PutRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 136: lagbound.v1.PutRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 137: lagbound.v1.PatchRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 138: lagbound.v1.PatchRequest.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 139: lagbound.v1.PatchResponse.FieldsEntry.value:type_name -> lagbound.v1.Value
+	10,  // 140: lagbound.v1.Operation.FieldsEntry.value:type_name -> lagbound.v1.Value
+	14,  // 141: lagbound.v1.Operation.EmbeddingsEntry.value:type_name -> lagbound.v1.Embedding
+	10,  // 142: lagbound.v1.OperationResult.FieldsEntry.value:type_name -> lagbound.v1.Value
+	33,  // 143: lagbound.v1.Filter.ConditionsEntry.value:type_name -> lagbound.v1.Condition
+	33,  // 144: lagbound.v1.QueryRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	42,  // 145: lagbound.v1.QueryRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 146: lagbound.v1.QueryResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	45,  // 147: lagbound.v1.QueryResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	33,  // 148: lagbound.v1.CountRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	13,  // 149: lagbound.v1.CountResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	33,  // 150: lagbound.v1.FacetsRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	42,  // 151: lagbound.v1.FacetsRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	45,  // 152: lagbound.v1.FacetsResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	13,  // 153: lagbound.v1.FacetsResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	33,  // 154: lagbound.v1.SearchRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	42,  // 155: lagbound.v1.SearchRequest.FacetsEntry.value:type_name -> lagbound.v1.Facet
+	13,  // 156: lagbound.v1.SearchResponse.CorrectionsEntry.value:type_name -> lagbound.v1.KeywordList
+	45,  // 157: lagbound.v1.SearchResponse.FacetsEntry.value:type_name -> lagbound.v1.FacetBuckets
+	33,  // 158: lagbound.v1.CreatePurgeRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	33,  // 159: lagbound.v1.CreatePurgeRequest.LegacyFilterEntry.value:type_name -> lagbound.v1.Condition
+	33,  // 160: lagbound.v1.CreateUpdateRequest.FilterEntry.value:type_name -> lagbound.v1.Condition
+	10,  // 161: lagbound.v1.CreateUpdateRequest.FieldsEntry.value:type_name -> lagbound.v1.Value
+	77,  // 162: lagbound.v1.Schema.FieldOptionsEntry.value:type_name -> lagbound.v1.FieldOptions
+	75,  // 163: lagbound.v1.Schema.EmbeddingsEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	75,  // 164: lagbound.v1.BackupEmbeddings.DeclaredEntry.value:type_name -> lagbound.v1.EmbeddingParameters
+	16,  // 165: lagbound.v1.Lagbound.Put:input_type -> lagbound.v1.PutRequest
+	18,  // 166: lagbound.v1.Lagbound.Patch:input_type -> lagbound.v1.PatchRequest
+	20,  // 167: lagbound.v1.Lagbound.Delete:input_type -> lagbound.v1.DeleteRequest
+	22,  // 168: lagbound.v1.Lagbound.Get:input_type -> lagbound.v1.GetRequest
+	25,  // 169: lagbound.v1.Lagbound.Write:input_type -> lagbound.v1.WriteRequest
+	29,  // 170: lagbound.v1.Lagbound.Read:input_type -> lagbound.v1.ReadRequest
+	37,  // 171: lagbound.v1.Lagbound.Query:input_type -> lagbound.v1.QueryRequest
+	40,  // 172: lagbound.v1.Lagbound.Count:input_type -> lagbound.v1.CountRequest
+	43,  // 173: lagbound.v1.Lagbound.Facets:input_type -> lagbound.v1.FacetsRequest
+	48,  // 174: lagbound.v1.Lagbound.Search:input_type -> lagbound.v1.SearchRequest
+	55,  // 175: lagbound.v1.Lagbound.Suggest:input_type -> lagbound.v1.SuggestRequest
+	57,  // 176: lagbound.v1.Lagbound.CreatePurge:input_type -> lagbound.v1.CreatePurgeRequest
+	59,  // 177: lagbound.v1.Lagbound.GetPurge:input_type -> lagbound.v1.GetPurgeRequest
+	61,  // 178: lagbound.v1.Lagbound.CancelPurge:input_type -> lagbound.v1.CancelPurgeRequest
+	63,  // 179: lagbound.v1.Lagbound.CreateUpdate:input_type -> lagbound.v1.CreateUpdateRequest
+	65,  // 180: lagbound.v1.Lagbound.GetUpdate:input_type -> lagbound.v1.GetUpdateRequest
+	67,  // 181: lagbound.v1.Lagbound.CancelUpdate:input_type -> lagbound.v1.CancelUpdateRequest
+	70,  // 182: lagbound.v1.Lagbound.Verify:input_type -> lagbound.v1.VerifyRequest
+	81,  // 183: lagbound.v1.Lagbound.Status:input_type -> lagbound.v1.StatusRequest
+	83,  // 184: lagbound.v1.Lagbound.GetRoutes:input_type -> lagbound.v1.GetRoutesRequest
+	86,  // 185: lagbound.v1.Lagbound.Init:input_type -> lagbound.v1.InitRequest
+	88,  // 186: lagbound.v1.Lagbound.Resume:input_type -> lagbound.v1.ResumeRequest
+	90,  // 187: lagbound.v1.Lagbound.Decommission:input_type -> lagbound.v1.DecommissionRequest
+	92,  // 188: lagbound.v1.Lagbound.FinalizeUpgrade:input_type -> lagbound.v1.FinalizeUpgradeRequest
+	95,  // 189: lagbound.v1.Lagbound.Recover:input_type -> lagbound.v1.RecoverRequest
+	98,  // 190: lagbound.v1.Lagbound.Fork:input_type -> lagbound.v1.ForkRequest
+	101, // 191: lagbound.v1.Lagbound.ReadChanges:input_type -> lagbound.v1.ReadChangesRequest
+	104, // 192: lagbound.v1.Lagbound.ReadBackup:input_type -> lagbound.v1.ReadBackupRequest
+	107, // 193: lagbound.v1.Lagbound.BeginRestore:input_type -> lagbound.v1.BeginRestoreRequest
+	109, // 194: lagbound.v1.Lagbound.RestoreRecords:input_type -> lagbound.v1.RestoreRecordsRequest
+	111, // 195: lagbound.v1.Lagbound.FinishRestore:input_type -> lagbound.v1.FinishRestoreRequest
+	113, // 196: lagbound.v1.Lagbound.AbortRestore:input_type -> lagbound.v1.AbortRestoreRequest
+	116, // 197: lagbound.v1.Lagbound.AddIndex:input_type -> lagbound.v1.AddIndexRequest
+	118, // 198: lagbound.v1.Lagbound.DropIndex:input_type -> lagbound.v1.DropIndexRequest
+	124, // 199: lagbound.v1.Lagbound.SetText:input_type -> lagbound.v1.SetTextRequest
+	120, // 200: lagbound.v1.Lagbound.AddEmbedding:input_type -> lagbound.v1.AddEmbeddingRequest
+	122, // 201: lagbound.v1.Lagbound.DropEmbedding:input_type -> lagbound.v1.DropEmbeddingRequest
+	126, // 202: lagbound.v1.Lagbound.SetExpiry:input_type -> lagbound.v1.SetExpiryRequest
+	129, // 203: lagbound.v1.Lagbound.ClearExpiry:input_type -> lagbound.v1.ClearExpiryRequest
+	17,  // 204: lagbound.v1.Lagbound.Put:output_type -> lagbound.v1.PutResponse
+	19,  // 205: lagbound.v1.Lagbound.Patch:output_type -> lagbound.v1.PatchResponse
+	21,  // 206: lagbound.v1.Lagbound.Delete:output_type -> lagbound.v1.DeleteResponse
+	23,  // 207: lagbound.v1.Lagbound.Get:output_type -> lagbound.v1.GetResponse
+	28,  // 208: lagbound.v1.Lagbound.Write:output_type -> lagbound.v1.WriteResponse
+	31,  // 209: lagbound.v1.Lagbound.Read:output_type -> lagbound.v1.ReadResponse
+	39,  // 210: lagbound.v1.Lagbound.Query:output_type -> lagbound.v1.QueryResponse
+	41,  // 211: lagbound.v1.Lagbound.Count:output_type -> lagbound.v1.CountResponse
+	46,  // 212: lagbound.v1.Lagbound.Facets:output_type -> lagbound.v1.FacetsResponse
+	52,  // 213: lagbound.v1.Lagbound.Search:output_type -> lagbound.v1.SearchResponse
+	56,  // 214: lagbound.v1.Lagbound.Suggest:output_type -> lagbound.v1.SuggestResponse
+	58,  // 215: lagbound.v1.Lagbound.CreatePurge:output_type -> lagbound.v1.CreatePurgeResponse
+	60,  // 216: lagbound.v1.Lagbound.GetPurge:output_type -> lagbound.v1.GetPurgeResponse
+	62,  // 217: lagbound.v1.Lagbound.CancelPurge:output_type -> lagbound.v1.CancelPurgeResponse
+	64,  // 218: lagbound.v1.Lagbound.CreateUpdate:output_type -> lagbound.v1.CreateUpdateResponse
+	66,  // 219: lagbound.v1.Lagbound.GetUpdate:output_type -> lagbound.v1.GetUpdateResponse
+	68,  // 220: lagbound.v1.Lagbound.CancelUpdate:output_type -> lagbound.v1.CancelUpdateResponse
+	71,  // 221: lagbound.v1.Lagbound.Verify:output_type -> lagbound.v1.VerifyResponse
+	82,  // 222: lagbound.v1.Lagbound.Status:output_type -> lagbound.v1.StatusResponse
+	85,  // 223: lagbound.v1.Lagbound.GetRoutes:output_type -> lagbound.v1.GetRoutesResponse
+	87,  // 224: lagbound.v1.Lagbound.Init:output_type -> lagbound.v1.InitResponse
+	89,  // 225: lagbound.v1.Lagbound.Resume:output_type -> lagbound.v1.ResumeResponse
+	91,  // 226: lagbound.v1.Lagbound.Decommission:output_type -> lagbound.v1.DecommissionResponse
+	93,  // 227: lagbound.v1.Lagbound.FinalizeUpgrade:output_type -> lagbound.v1.FinalizeUpgradeResponse
+	96,  // 228: lagbound.v1.Lagbound.Recover:output_type -> lagbound.v1.RecoverResponse
+	99,  // 229: lagbound.v1.Lagbound.Fork:output_type -> lagbound.v1.ForkResponse
+	103, // 230: lagbound.v1.Lagbound.ReadChanges:output_type -> lagbound.v1.ReadChangesResponse
+	106, // 231: lagbound.v1.Lagbound.ReadBackup:output_type -> lagbound.v1.ReadBackupResponse
+	108, // 232: lagbound.v1.Lagbound.BeginRestore:output_type -> lagbound.v1.BeginRestoreResponse
+	110, // 233: lagbound.v1.Lagbound.RestoreRecords:output_type -> lagbound.v1.RestoreRecordsResponse
+	112, // 234: lagbound.v1.Lagbound.FinishRestore:output_type -> lagbound.v1.FinishRestoreResponse
+	114, // 235: lagbound.v1.Lagbound.AbortRestore:output_type -> lagbound.v1.AbortRestoreResponse
+	117, // 236: lagbound.v1.Lagbound.AddIndex:output_type -> lagbound.v1.AddIndexResponse
+	119, // 237: lagbound.v1.Lagbound.DropIndex:output_type -> lagbound.v1.DropIndexResponse
+	125, // 238: lagbound.v1.Lagbound.SetText:output_type -> lagbound.v1.SetTextResponse
+	121, // 239: lagbound.v1.Lagbound.AddEmbedding:output_type -> lagbound.v1.AddEmbeddingResponse
+	123, // 240: lagbound.v1.Lagbound.DropEmbedding:output_type -> lagbound.v1.DropEmbeddingResponse
+	128, // 241: lagbound.v1.Lagbound.SetExpiry:output_type -> lagbound.v1.SetExpiryResponse
+	130, // 242: lagbound.v1.Lagbound.ClearExpiry:output_type -> lagbound.v1.ClearExpiryResponse
+	204, // [204:243] is the sub-list for method output_type
+	165, // [165:204] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_v1_lagbound_proto_init() }
@@ -10470,35 +10540,35 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[9].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[11].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[15].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[23].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[24].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[27].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[29].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[28].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[30].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[32].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[31].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[33].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[34].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[37].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[35].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[38].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[39].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[42].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[45].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[47].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[53].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[62].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[67].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[72].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[87].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[91].OneofWrappers = []any{}
-	file_lagbound_v1_lagbound_proto_msgTypes[105].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[40].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[43].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[46].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[54].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[63].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[68].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[73].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[88].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[92].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[106].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[107].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_v1_lagbound_proto_rawDesc), len(file_lagbound_v1_lagbound_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   161,
+			NumMessages:   162,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,8 @@ import (
 	"github.com/lagbound/lagbound/internal/frontend/tracing"
 )
 
+var writePartsTrailer = metadata.MD{lagboundv1.WritePartsHeader: {"true"}}
+
 // unaryMethod wraps a generated handler. An interceptor would run too late: after
 // the request has been read and decoded.
 type unaryMethod struct {
@@ -65,6 +67,9 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	m.server.getCluster().SetHeaders(m.rpcName, expectedClusterID, func(name, value string) {
 		stream.SetTrailer(metadata.MD{name: {value}})
 	})
+	if m.rpcName == "Write" {
+		stream.SetTrailer(writePartsTrailer)
+	}
 	m.requests.Record(start, failure)
 	trace.Finish(failure)
 	return err

@@ -45,11 +45,11 @@ func (s *Service) execute(
 	return refusal
 }
 
-// proposeWrite proposes the first operations of write that fit. The others are deferred, so that the
+// submitWrite submits the first operations of write that fit. The others are deferred, so that the
 // coordinator sends them again, and no call waits for a series of reports.
-func (s *Service) proposeWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *shard.Proposal {
+func (s *Service) submitWrite(replica *shard.Replica, write *statemachine.Write, isElastic bool) *shard.Proposal {
 	s.refreshPolicy(replica)
-	return replica.Propose(replica.TakeFittingOperations(write), isElastic)
+	return replica.Submit(replica.TakeFittingOperations(write), isElastic)
 }
 
 // waitForWrite returns a result for each operation of write, including those that proposal omits.

@@ -3,6 +3,7 @@ package dataservice
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -37,6 +38,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 	s.refreshRecordLimits(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
+	replicas := make([]*shard.Replica, 0, len(writes))
 	deadline, isExpired := request.GetDeadline().ToTime()
 	for i, write := range writes {
 		replica, refusal := s.findReplica(write.GetRange())
@@ -50,8 +52,12 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 			response.Results[i] = &peerpb.ShardWriteResult{Refusal: refusal}
 		} else {
 			write.Deadline, write.LogicalTypes = deadline, logicalTypes
-			proposals[i] = s.proposeWrite(replica, write, request.GetWrites()[i].GetElastic())
+			proposals[i] = s.submitWrite(replica, write, request.GetWrites()[i].GetElastic())
+			replicas = append(replicas, replica)
 		}
+	}
+	for _, replica := range slices.Compact(replicas) {
+		replica.ProposeQueued()
 	}
 	for i, proposal := range proposals {
 		if proposal != nil {
