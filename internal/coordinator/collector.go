@@ -72,6 +72,8 @@ type collector struct {
 	sources []source
 	// firstSourceCount is the number of sources that scan.maxLength allows for.
 	firstSourceCount int
+	// attached holds the records that came with the scans, and whose candidates have not been validated.
+	attached map[record.Key]*peerpb.StoredRecord
 	// deferredScans cover the ranges that a division has left without a source.
 	deferredScans []assignedScan
 	// hasDroppedCandidates says that a source made room for a deferred scan before all its matches were taken.
@@ -95,6 +97,8 @@ type collector struct {
 // collect fills hits with the best records in the assigned ranges.
 func (c *collector) collect(ctx context.Context, assignments []routing.Assignment) (err error) {
 	defer func() { c.requirePermitIfRefused(err) }()
+	defer c.releaseAttachedRecords()
+	c.read.ignoresPayload = c.holdsOnlyRanks || c.projection.OmitsPayload()
 	c.seen, c.hits, c.matchCount = make(map[record.Key]struct{}, c.firstBatchSize), make([]hit, 0, c.resultLimit), 0
 	c.distanceErrors, c.copyDistances = newDistanceErrors(), nil
 	c.firstSourceCount, c.takenCount = len(assignments), 0
@@ -222,13 +226,12 @@ func (c *collector) isNearTie(candidate rank) bool {
 	return vector.IsNearTie(last.distance, candidate.distance) || isWithinMargin(last, candidate, 1)
 }
 
-// validateCandidates reads keys from the nodes that proposed them, and keeps the
-// best current versions.
+// validateCandidates keeps the best current versions of keys. It reads those that are not attached from the nodes that
+// proposed them.
 func (c *collector) validateCandidates(ctx context.Context, keys []record.Key) error {
 	read := c.read
-	read.ignoresPayload = c.holdsOnlyRanks
 	read.keys, read.assignments = keys, make([]routing.Assignment, len(c.sources))
-	read.startTokens = make([][]byte, len(c.sources))
+	read.startTokens, read.takeAttached = make([][]byte, len(c.sources)), c.takeAttachedRecord
 	for i := range c.sources {
 		read.assignments[i], read.startTokens[i] = c.sources[i].Assignment, c.sources[i].startToken
 	}

@@ -34,6 +34,7 @@ func (c *collector) divideSources(ctx context.Context) error {
 			continue
 		}
 		ranges := current.Ranges
+		current.attachment = nil
 		if len(ranges) == 1 {
 			if ranges[0].First == ranges[0].Last {
 				return newMalformedResponseError("candidates")

@@ -75,6 +75,8 @@ type fakeData struct {
 	frozenIndex map[record.Key]fakeRow
 	// realIndex, if set, answers facets and grouped searches.
 	realIndex *index.Index
+	// attachesNothing holds the nodes that ignore a peerpb.Attachment.
+	attachesNothing map[transport.NodeID]bool
 	// paused nodes answer no call.
 	paused map[transport.NodeID]bool
 	// beforeCall runs when a call arrives, and may pause its node.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -16,6 +17,35 @@ func computeDistance(a, b record.Embedding) float32 {
 	return vector.ComputeDistance(vector.L2, a.Decode(nil), b.Decode(nil))
 }
 
+func (d *fakeData) readRecord(key record.Key, withEmbedding bool, distanceFrom record.Embedding) *peerpb.StoredRecord {
+	stored := &peerpb.StoredRecord{}
+	row, found := d.rows[key]
+	if !found {
+		return stored
+	}
+	if stored.Record = row.base.Append(nil); withEmbedding {
+		stored.Embedding = row.embedding
+	}
+	if len(distanceFrom) > 0 && row.base.HasEmbedding {
+		stored.Distance = computeDistance(distanceFrom, row.embedding)
+		stored.PreciseDistance = float64(stored.Distance)
+	}
+	return stored
+}
+
+// attachRecords takes the concatenated keys of all candidates.
+func (s *fakeServer) attachRecords(scope *peerpb.Scope, keys, distanceFrom []byte) (records []*peerpb.StoredRecord) {
+	first, size := int(scope.Attachment.GetFirstIndex()), 0
+	for i := first; i < min(first+int(scope.Attachment.GetCount()), len(keys)/record.KeySize); i++ {
+		stored := s.data.readRecord(record.Key(keys[i*record.KeySize:]), false, distanceFrom)
+		if size += len(stored.Record); size > int(scope.Attachment.MaxBytes) || s.data.attachesNothing[s.node] {
+			break
+		}
+		records = append(records, stored)
+	}
+	return records
+}
+
 func (s *fakeServer) Read(ctx context.Context, message *peerpb.ReadRequest) (*peerpb.ReadResponse, error) {
 	return serveCall(ctx, s, message, func(response *peerpb.ReadResponse) {
 		size := 0
@@ -23,15 +53,8 @@ func (s *fakeServer) Read(ctx context.Context, message *peerpb.ReadRequest) (*pe
 			key, stored := record.Key(keyBytes), &peerpb.StoredRecord{}
 			if refusal := s.checkRange(s.data.findShard(key.Hash()).keyRange, false); refusal != nil {
 				response.Refusals = append(response.Refusals, refusal)
-			} else if row, found := s.data.rows[key]; found {
-				stored.Record = row.base.Append(nil)
-				if message.WithEmbedding {
-					stored.Embedding = row.embedding
-				}
-				if len(message.DistanceFrom) > 0 && row.base.HasEmbedding {
-					stored.Distance = computeDistance(message.DistanceFrom, row.embedding)
-					stored.PreciseDistance = float64(stored.Distance)
-				}
+			} else {
+				stored = s.data.readRecord(key, message.WithEmbedding, message.DistanceFrom)
 			}
 			if size += len(stored.Record) + len(stored.Embedding); size > int(message.MaxBytes) && len(response.Records) > 0 {
 				return
@@ -115,6 +138,10 @@ func (s *fakeServer) Search(ctx context.Context, message *peerpb.SearchRequest) 
 			response.Keys = append(response.Keys, candidate.Key[:]...)
 			response.Distances = append(response.Distances, float32(candidate.distance))
 		}
+		response.Records = s.attachRecords(message.Scope, response.Keys, message.Embedding)
+		if message.Scope.WithProfile {
+			response.Profile = &lagboundv1.NodeProfile{Work: map[string]uint64{"records_read": uint64(len(response.Records))}}
+		}
 	})
 }
 
@@ -133,9 +160,11 @@ func (s *fakeServer) Query(ctx context.Context, message *peerpb.QueryRequest) (*
 			}
 		})
 		slices.SortFunc(positions, order.Compare)
+		var keys []byte
 		for _, position := range positions[:min(len(positions), int(message.Limit))] {
-			response.Positions = position.Append(response.Positions)
+			response.Positions, keys = position.Append(response.Positions), append(keys, position.Key[:]...)
 		}
+		response.Records = s.attachRecords(message.Scope, keys, nil)
 		for _, keyRange := range served {
 			response.Watermarks = append(response.Watermarks, &peerpb.Watermark{
 				Range: peerpb.NewRange(keyRange), Sequence: s.data.version,

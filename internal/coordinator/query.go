@@ -20,6 +20,7 @@ func (r queryRanking) newRequest(ranges []record.Range, plan scan) *peerpb.Query
 	message := &peerpb.QueryRequest{
 		Scope: newScope(&r.Selection, ranges), Descending: r.Order.Descending, Limit: uint32(plan.limit),
 	}
+	message.Scope.Attachment = plan.attachment
 	if r.Order.HasField {
 		message.OrderField, message.OrderExtension = new(uint32(r.Order.Field)), r.Order.EncodeExtension()
 	}
@@ -42,7 +43,7 @@ func (r queryRanking) newScanCall(ranges []record.Range, plan scan) routing.Call
 
 func (s scan) decodeQueryResponse(response *peerpb.QueryResponse) (scanReply, error) {
 	reply := scanReply{scan: s, watermarks: response.Watermarks, startToken: response.StartToken, profile: response.Profile}
-	reply.candidates = make([]rank, 0, min(s.limit, len(response.Positions)/record.KeySize))
+	reply.records, reply.candidates = response.Records, make([]rank, 0, min(s.limit, len(response.Positions)/record.KeySize))
 	decoder := wire.NewDecoder(response.Positions)
 	for decoder.HasMore() {
 		reply.candidates = append(reply.candidates, rank{Position: record.ReadPosition(&decoder)})

@@ -32,6 +32,8 @@ type scan struct {
 	copyLimit int
 	// expectedSpareCount sizes the memory that is reserved for the reply.
 	expectedSpareCount int
+	// attachment may be nil, and is immutable.
+	attachment *peerpb.Attachment
 }
 
 // assignedScan is a scan of some ranges, and the node to ask first.
@@ -44,6 +46,8 @@ type assignedScan struct {
 type scanReply struct {
 	scan
 	candidates []rank
+	// records belong to the candidates from attachment.FirstIndex on.
+	records []*peerpb.StoredRecord
 	// hasBounds is peerpb.SearchResponse.HasBounds.
 	hasBounds  bool
 	watermarks []*peerpb.Watermark

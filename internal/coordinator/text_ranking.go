@@ -22,7 +22,7 @@ func (r textRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[
 		Scope: newScope(&r.Selection, ranges), Text: r.Text.Resolution.Message,
 		Limit: uint32(plan.limit), Grouping: newGrouping(r.Search, false, plan),
 	}
-	message.Scope.Boosts = r.EncodedBoosts
+	message.Scope.Boosts, message.Scope.Attachment = r.EncodedBoosts, plan.attachment
 	return routing.NewCall(routing.SearchTextMethod, message, func(response *peerpb.SearchTextResponse) (scanReply, error) {
 		if len(response.Keys) != record.KeySize*len(response.Scores) {
 			return scanReply{}, newMalformedResponseError("text candidates")
@@ -30,7 +30,7 @@ func (r textRanking) newScanCall(ranges []record.Range, plan scan) routing.Call[
 		scores := response.Scores[:min(len(response.Scores), plan.maxLength)]
 		reply := scanReply{
 			scan: plan, startToken: response.StartToken, profile: response.Profile, candidates: make([]rank, len(scores)),
-			start: response.Start,
+			start: response.Start, records: response.Records,
 		}
 		for i, score := range scores {
 			reply.candidates[i].Key, reply.candidates[i].distance = record.Key(response.Keys[i*record.KeySize:]), -score

@@ -242,3 +242,6 @@ func waitForProbeFailures(ctx context.Context, maxFailures int, probe func() boo
 		}
 	}
 }
+
+// RecordBarrier notes that node has passed a read barrier for a call whose Gather lacks PassesBarrier.
+func (r *Router) RecordBarrier(node transport.NodeID) { r.getHealth(node).lastBarrier.setToNow() }

@@ -99,6 +99,9 @@ func (c *localClient) Read(
 func (c *localClient) Search(
 	ctx context.Context, request *peerpb.SearchRequest, _ ...grpc.CallOption,
 ) (*peerpb.SearchResponse, error) {
+	if request.GetScope().GetAttachment().GetCount() > 0 {
+		return callWithDiskAccess(ctx, c, peerpb.DataServer.Search, request)
+	}
 	return c.server.Search(ctx, request)
 }
 
@@ -123,6 +126,9 @@ func (c *localClient) Facets(
 func (c *localClient) SearchText(
 	ctx context.Context, request *peerpb.SearchTextRequest, _ ...grpc.CallOption,
 ) (*peerpb.SearchTextResponse, error) {
+	if request.GetScope().GetAttachment().GetCount() > 0 {
+		return callWithDiskAccess(ctx, c, peerpb.DataServer.SearchText, request)
+	}
 	return c.server.SearchText(ctx, request)
 }
 

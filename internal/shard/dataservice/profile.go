@@ -14,6 +14,9 @@ import (
 type scanProfile struct {
 	rowtable.Profile
 	start, scanStart time.Time
+	// readDuration is the part of the time since scanStart that went into recordCount attached records.
+	readDuration time.Duration
+	recordCount  int
 	// isRequested is the scope's with_profile. Without it, only a slow call returns its profile.
 	isRequested bool
 }
@@ -34,11 +37,17 @@ func (p *scanProfile) finishProfile(stage string, resultCount int) *lagboundv1.N
 		return nil
 	}
 	p.AddWork(stage+"_results", resultCount)
+	stageUs := map[string]uint64{
+		"wait_for_index": uint64(p.scanStart.Sub(p.start).Microseconds()),
+		stage:            uint64((time.Since(p.scanStart) - p.readDuration).Microseconds()),
+	}
+	if p.readDuration > 0 {
+		stageUs["read_records"] = uint64(p.readDuration.Microseconds())
+	}
+	if p.recordCount > 0 {
+		p.AddWork("records_read", p.recordCount)
+	}
 	return &lagboundv1.NodeProfile{
-		Plan: stage + ": " + cmp.Or(strings.Join(p.Plans, " + "), "index lookup"), Work: p.Work,
-		StageUs: map[string]uint64{
-			"wait_for_index": uint64(p.scanStart.Sub(p.start).Microseconds()),
-			stage:            uint64(time.Since(p.scanStart).Microseconds()),
-		},
+		Plan: stage + ": " + cmp.Or(strings.Join(p.Plans, " + "), "index lookup"), Work: p.Work, StageUs: stageUs,
 	}
 }
