@@ -229,6 +229,16 @@ func TestCatchUpThatMakesItsMachineSeemSlowStillLimitsWrites(t *testing.T) {
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
 }
 
+func TestMachineThatIsSlowAfterAPauseLimitsNothing(t *testing.T) {
+	for _, rate := range []float64{10_000, 27_000, 45_000} {
+		s := newSimulation(100_000, 100_000, 100_000)
+		s.pause(80_000, 4*time.Second)
+		s.replicas[2].rate, s.replicas[2].isSlowMachine = rate, true
+		require.InDelta(t, 80_000, s.offer(80_000, 30*time.Second, false), 1)
+		require.LessOrEqual(t, s.maxForegroundWait, testStep)
+	}
+}
+
 func TestCatchUpAfterAnIndexBuildRefusesNothing(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.replicas[2].rate = 0

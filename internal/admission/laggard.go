@@ -75,8 +75,12 @@ func (s *laggardSet) update(now time.Time, admittedWeight uint64, reports []Repo
 		member.wasSilent = member.wasSilent && isBehind
 		if isBehind || now.Sub(member.limitedAt) < maxStagnantCount*progressInterval {
 			backlog := admittedWeight - min(admittedWeight, report.IndexedWeight)
-			member.addSample(now.Add(-report.Age), report.IndexedWeight, backlog, catchUpFloorShare*majorityRate)
-			if rate := member.computeAllowedRate(backlog, catchUpFloorShare*majorityRate); rate > 0 {
+			floorRate := catchUpFloorShare * majorityRate
+			if report.IsSlowMachine {
+				floorRate = floorShare * majorityRate // A catch-up alone does not make a machine slower than that.
+			}
+			member.addSample(now.Add(-report.Age), report.IndexedWeight, backlog, floorRate)
+			if rate := member.computeAllowedRate(backlog, floorRate); rate > 0 {
 				member.limitedAt, s.catchUpRate = now, min(rate, cmp.Or(s.catchUpRate, rate))
 			}
 			s.members = append(s.members, member)
