@@ -3,12 +3,16 @@ package cluster
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
+
+// witnessPollTimeout is long, because after a reboot of all voters, each needs the answer of the slowest.
+const witnessPollTimeout = 10 * time.Second
 
 // copyMetadata implements host.CopyMetadata.
 type copyMetadata struct{ manager *Manager }
@@ -45,11 +49,16 @@ func (m *Manager) GetStoredKeyFractions() map[transport.NodeID]float64 {
 	return nil
 }
 
-// ExcludeNewerNodes leaves it to discovery, or to the metadata leader, to deliver a newer state.
+// ExcludeNewerNodes also asks for each newer state, because a slow node may outlast the timeout of discovery.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
-	responses := c.manager.PollNodes(ctx, nodes, false)
-	state := c.manager.GetState()
-	if state == nil || c.manager.applyTargets(state) != nil {
+	responses := c.manager.pollNodesWithin(ctx, witnessPollTimeout, nodes, false)
+	for _, node := range nodes {
+		if responses[node].GetStateVersion() > c.manager.getStateVersion() {
+			c.manager.discoverer.DiscoverMember(ctx, node)
+		}
+	}
+	state, err := c.manager.applyTargets()
+	if state == nil || err != nil {
 		return nil
 	}
 	return slices.DeleteFunc(nodes, func(node transport.NodeID) bool {

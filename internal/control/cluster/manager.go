@@ -122,6 +122,8 @@ type Manager struct {
 	discoverer  *discovery.Discoverer
 	recoverer   *recovery.Recoverer
 
+	// targetMutex keeps applyTargets from passing on an earlier state after a later one.
+	targetMutex sync.Mutex
 	// leaderHint is the node last known to lead the metadata group.
 	leaderHint atomic.Uint64
 	// lastLeaderContact is when that leader last polled this node.

@@ -144,11 +144,17 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 func (m *Manager) PollNodes(
 	ctx context.Context, ids []transport.NodeID, asLeader bool,
 ) map[transport.NodeID]*peerpb.PollResponse {
+	return m.pollNodesWithin(ctx, pollTimeout, ids, asLeader)
+}
+
+func (m *Manager) pollNodesWithin(
+	ctx context.Context, timeout time.Duration, ids []transport.NodeID, asLeader bool,
+) map[transport.NodeID]*peerpb.PollResponse {
 	request := &peerpb.PollRequest{PostponingNodes: m.listPostponingNodes()}
 	if asLeader {
 		request.Leader = uint64(m.config.Self.ID)
 	}
-	responses, err := concurrent.CallInParallel(ctx, pollTimeout, ids,
+	responses, err := concurrent.CallInParallel(ctx, timeout, ids,
 		func(ctx context.Context, id transport.NodeID) (*peerpb.PollResponse, error) {
 			send := func(ctx context.Context, client peerpb.ClusterClient) (*peerpb.PollResponse, error) {
 				return client.Poll(ctx, request)

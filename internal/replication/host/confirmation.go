@@ -23,8 +23,8 @@ type CopyMetadata interface {
 	ListMembers() (nodes []transport.NodeID, replicaCount int)
 	// ListAssignedGroups returns the voters of each group in which this node has, or should have, a replica.
 	ListAssignedGroups() map[membership.GroupID][]transport.NodeID
-	// ExcludeNewerNodes returns those of nodes that answer, and whose metadata
-	// is no newer than what SetObservedVoters has delivered. It may modify nodes.
+	// ExcludeNewerNodes returns those of nodes that answer before ctx ends, and whose metadata
+	// is no newer than what SetObservedVoters has delivered. It may modify nodes, and is called concurrently.
 	ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID
 	// Refresh makes the copy as new as any update that was committed before the call.
 	Refresh(ctx context.Context) error
@@ -84,8 +84,8 @@ type confirmation struct {
 type witnessState struct {
 	// handshake is the latest one.
 	handshake handshake
-	// isCounted means that the node has passed a handshake, and then had no newer metadata than this node.
-	isCounted bool
+	// hasNoNewerMetadata is the result of a poll after a handshake. isCounted follows it, between two rounds.
+	isPolling, hasNoNewerMetadata, isCounted bool
 	// hasFailedCall is the result of the latest StoreEpoch.
 	hasFailedCall bool
 	isWaived      bool
@@ -194,21 +194,33 @@ func (h *Host) listVotersOfAbsentReplicas() []transport.NodeID {
 func (h *Host) isSelf(node transport.NodeID) bool { return node == h.config.Transport.NodeID() }
 
 // countHandshakes counts a handshake only once this node knows of all the voters that its peer does.
-func (h *Host) countHandshakes(ctx context.Context) {
-	c := &h.confirmation
-	isCounted := func(node transport.NodeID) bool { return c.getWitness(node).isCounted }
-	if pending := slices.DeleteFunc(slices.Sorted(maps.Keys(*h.startup.confirmedBy.Load())), isCounted); len(pending) > 0 {
-		for _, node := range c.config.Metadata.ExcludeNewerNodes(ctx, pending) {
-			c.updateWitness(node, func(w *witnessState) { w.isCounted = true })
+// Each peer is polled by itself, so that a slow one delays no other, and no confirmation by a majority.
+func (h *Host) countHandshakes() {
+	for _, node := range slices.Sorted(maps.Keys(*h.startup.confirmedBy.Load())) {
+		var needsPoll bool
+		h.confirmation.updateWitness(node, func(w *witnessState) {
+			w.isCounted, needsPoll = w.hasNoNewerMetadata, !w.hasNoNewerMetadata && !w.isPolling
+			w.isPolling = w.isPolling || needsPoll
+		})
+		if needsPoll {
+			h.tasks.Start(func(ctx context.Context) { h.confirmation.pollWitness(ctx, node) })
 		}
 	}
+}
+
+func (c *confirmation) pollWitness(ctx context.Context, node transport.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationCallTimeout)
+	defer cancel()
+	pending := []transport.NodeID{node}
+	current := c.config.Metadata.ExcludeNewerNodes(ctx, pending)
+	c.updateWitness(node, func(w *witnessState) { w.isPolling, w.hasNoNewerMetadata = false, len(current) > 0 })
 }
 
 // advanceConfirmation reports whether the log has every entry that it may have acknowledged.
 // The node's replicas do not wait for a metadata leader, whose election may need them.
 func (h *Host) advanceConfirmation(ctx context.Context) bool {
 	c := &h.confirmation
-	h.countHandshakes(ctx)
+	h.countHandshakes()
 	if !h.confirmReplicas(ctx) {
 		return false
 	}

@@ -21,6 +21,8 @@ import (
 type fixedMetadata struct {
 	voters     []nodeID
 	isOutdated atomic.Bool
+	// unansweredNode, unless it is 0, answers no poll.
+	unansweredNode nodeID
 }
 
 func (m *fixedMetadata) ListMembers() ([]nodeID, int)  { return m.voters, len(m.voters) }
@@ -30,7 +32,11 @@ func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID][]nodeID {
 	return map[membership.GroupID][]nodeID{testGroup: m.voters}
 }
 
-func (m *fixedMetadata) ExcludeNewerNodes(_ context.Context, nodes []nodeID) []nodeID {
+func (m *fixedMetadata) ExcludeNewerNodes(ctx context.Context, nodes []nodeID) []nodeID {
+	if slices.Contains(nodes, m.unansweredNode) {
+		<-ctx.Done()
+		return nil
+	}
 	return slices.DeleteFunc(nodes, func(nodeID) bool { return m.isOutdated.Load() })
 }
 
@@ -98,6 +104,16 @@ func TestCopiesOfAllVotersConfirmEachOther(t *testing.T) {
 	c.requireAwaitedVoters(1, 3)
 	c.start(3)
 	c.requireAgreement(threeNodes, "value")
+}
+
+func TestUnansweredPollDelaysNoOtherWitness(t *testing.T) {
+	c := startCluster(t, 1, 2, 3, 4, 5)
+	c.write("value")
+	c.crash(5)
+	c.copiedNodes, c.copyMetadata.unansweredNode = []nodeID{5}, 4
+	c.start(5)
+	c.write("later")
+	c.requireAgreement([]nodeID{1, 5}, "value", "later")
 }
 
 func TestCopyStopsWaitingForARemovedVoter(t *testing.T) {

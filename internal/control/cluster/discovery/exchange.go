@@ -10,6 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -97,6 +98,17 @@ func (d *Discoverer) GetDiscoveryLogLevel() slog.Level {
 func (d *Discoverer) discoverNode(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	return d.callDiscover(ctx, address)
+}
+
+// DiscoverMember learns from the member node, which may take until ctx ends to answer.
+func (d *Discoverer) DiscoverMember(ctx context.Context, node transport.NodeID) {
+	if _, err := d.callDiscover(ctx, d.config.Transport.GetAddress(node)); err != nil {
+		d.config.Logger.Debug("a member did not answer", "peer", node, "error", err)
+	}
+}
+
+func (d *Discoverer) callDiscover(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
 	request, state := &peerpb.DiscoverRequest{Node: metadata.NewDescriptor(d.config.Self)}, d.member.GetState()
 	if state != nil {
 		request.StateVersion, request.IncarnationId = state.Version, d.member.GetIdentity().Incarnation.ID
