@@ -23,6 +23,8 @@ type monitor struct {
 	notReadySince time.Time
 	nextReminder  time.Time
 	refusalCounts map[string]uint64
+	// savedSlowness is nil before the first saveSlowness.
+	savedSlowness *savedSlowness
 }
 
 func (n *node) runMonitor(ctx context.Context) {
@@ -38,6 +40,7 @@ func (n *node) runMonitor(ctx context.Context) {
 			m.logRefusals()
 		}
 		m.logReadiness(now, isReminderDue)
+		m.saveSlowness(now)
 		n.readiness.servesMostReplicas.Store(n.servesMostReplicas())
 	}
 }

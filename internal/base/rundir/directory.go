@@ -22,6 +22,9 @@ const (
 	lockName   = "lock"
 	stampName  = "stamp"
 	factPrefix = "fact-"
+	notePrefix = "note-"
+
+	maxNoteBytes = 4 << 10
 )
 
 // Config describes a Directory.
@@ -120,6 +123,31 @@ func (d *Directory) HasFact(name string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// WriteNote replaces the content that ReadNote returns for name until the next reboot. Empty content removes the file.
+// A kill may leave only a prefix.
+func (d *Directory) WriteNote(name string, content []byte) error {
+	if len(content) == 0 {
+		return d.fs.RemoveAll(d.getPath(notePrefix + name))
+	}
+	file, err := d.fs.Create(d.getPath(notePrefix+name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
+// ReadNote returns what can be read of the first maxNoteBytes of a note, which is nothing for an absent one.
+func (d *Directory) ReadNote(name string) []byte {
+	file, err := d.fs.Open(d.getPath(notePrefix + name))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(io.LimitReader(file, maxNoteBytes))
+	return content
 }
 
 // Remove deletes the subdirectory of a node ID that will not run again.

@@ -131,6 +131,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsIndexUnavailable:   !g.isServing.Load(),
 		IsRecovering:         h.isRecovering.Load(),
 		SilentNodes:          h.getSilentNodes(),
+		FasterPeers:          h.getFasterPeers(),
 		IsUnreachable:        h.isUnreachable(),
 		IsSlow:               h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
 		LacksDiskSpace:       lacksDiskSpace,
@@ -207,6 +208,7 @@ func (g *Group) appendWrites(writes []replica.Write, reservedBytes int64) {
 		}
 		logBytes := g.unapplied.addEntries(write.Entries)
 		g.host.pendingDiskBytes.Add(logBytes)
+		g.host.slowness.logBytes.Add(logBytes)
 		g.host.isIdle.Store(false)
 		start := g.host.readClock()
 		g.syncMeter.Begin(start)

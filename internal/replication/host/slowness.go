@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +38,13 @@ type slownessMonitor struct {
 	silentNodes atomic.Value
 	// contentionDelay is in nanoseconds.
 	contentionDelay atomic.Int64
-	// scheduling belongs to the ticker's goroutine.
-	scheduling slowness.Meter
+	// fasterPeers holds replica.Environment.FasterPeers.
+	fasterPeers atomic.Value
+	// logBytes is the size of the entries that were appended since probedAt.
+	logBytes atomic.Int64
+	// scheduling and probedAt belong to the ticker's goroutine.
+	scheduling slowness.Lateness
+	probedAt   time.Duration
 }
 
 // GetSlowCause returns why this node is much slower than its peers, if it is.
@@ -52,11 +58,31 @@ func (h *Host) getSilentNodes() []transport.NodeID {
 	return nodes
 }
 
+func (h *Host) getFasterPeers() []slowness.FasterPeer {
+	peers, _ := h.slowness.fasterPeers.Load().([]slowness.FasterPeer)
+	return peers
+}
+
+// GetRetainedSlowness is slowness.Detector.GetRetained.
+func (h *Host) GetRetainedSlowness() slowness.Retained {
+	h.slowness.mutex.Lock()
+	defer h.slowness.mutex.Unlock()
+	return h.slowness.detector.GetRetained()
+}
+
+// RestoreSlowness is slowness.Detector.RestoreVerdict. Call it before Start.
+func (h *Host) RestoreSlowness(retained slowness.Retained) {
+	h.slowness.mutex.Lock()
+	defer h.slowness.mutex.Unlock()
+	h.slowness.detector.RestoreVerdict(retained)
+	h.slowness.cause.Store(retained.Cause)
+}
+
 // readClock returns a positive monotonic time.
 func (h *Host) readClock() time.Duration { return time.Since(h.openedAt) + time.Second }
 
 func (h *Host) measureDelays() slowness.Delays {
-	var syncs, applies, scheduling slowness.Mean
+	var syncs, applies slowness.Mean
 	now := h.readClock()
 	for _, g := range h.listGroups() {
 		g.mutex.Lock()
@@ -64,10 +90,9 @@ func (h *Host) measureDelays() slowness.Delays {
 		applies.Collect(&g.applyMeter, now)
 		g.mutex.Unlock()
 	}
-	scheduling.Collect(&h.slowness.scheduling, now)
 	return slowness.Delays{
 		Sync: syncs.GetDuration(), Apply: applies.GetDuration(),
-		Scheduling: scheduling.GetDuration() + time.Duration(h.slowness.contentionDelay.Load()),
+		Scheduling: h.slowness.scheduling.Collect() + time.Duration(h.slowness.contentionDelay.Load()),
 	}
 }
 
@@ -83,16 +108,37 @@ func (h *Host) WatchContention(getSchedulingTimes func() (running, waiting time.
 	})
 }
 
+// isProbeDue also follows the clock, because a node that stalls loses ticks.
+func (h *Host) isProbeDue(tick int64) bool {
+	elapsedTicks := (h.readClock() - h.slowness.probedAt) / h.config.TickInterval
+	return elapsedTicks > probeTicks || tick%probeTicks == 0 && elapsedTicks >= probeTicks/2
+}
+
 // exchangeProbes runs on the ticker's goroutine. An unconfirmed copy must send no frame, because of its stamp.
 func (h *Host) exchangeProbes() {
+	h.slowness.probedAt = h.readClock()
 	if !h.startup.isComplete() || h.confirmation.refusesNewReplicas.Load() {
 		return
 	}
+	wasCurrent := slices.ContainsFunc(h.getFasterPeers(), isCurrentlyFaster)
+	h.updateSlowness()
+	// The next tick of a node that stalls may be far off.
+	if !wasCurrent && slices.ContainsFunc(h.getFasterPeers(), isCurrentlyFaster) {
+		for _, g := range h.listGroups() {
+			g.stepAndFlush(replica.HandOver{RequiresBetterLeader: true})
+		}
+	}
+}
+
+func isCurrentlyFaster(peer slowness.FasterPeer) bool { return peer.IsCurrent }
+
+func (h *Host) updateSlowness() {
 	delays, members, monitor := h.measureDelays(), h.collectMemberNodes(), &h.slowness
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	now := h.readClock()
-	monitor.detector.Update(now, delays, members)
+	monitor.detector.Update(now, delays, monitor.logBytes.Swap(0), members)
+	monitor.fasterPeers.Store(monitor.detector.ListFasterPeers(now))
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
 	monitor.silentNodes.Store(monitor.detector.ListSilentPeers(now, members))
 	previous, cause := h.GetSlowCause(), monitor.detector.GetCause()

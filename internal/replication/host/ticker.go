@@ -10,18 +10,19 @@ import (
 
 // runTicker wakes an idle host once per heartbeat, for all ticks of that interval.
 func (h *Host) runTicker(ctx context.Context) {
-	for {
+	for wokeAt := h.readClock(); ; {
 		tickCount := int64(1)
 		if h.isIdle.Load() && h.tick.Load()%replica.HeartbeatTicks == 0 {
 			tickCount = replica.HeartbeatTicks
 		}
-		delay := concurrent.GetTickDelay(time.Duration(tickCount) * h.config.TickInterval)
-		dueAt := h.readClock() + delay
+		period := time.Duration(tickCount) * h.config.TickInterval
+		delay := concurrent.GetTickDelay(period)
+		dueAt := min(h.readClock()+delay, wokeAt+2*period) // A stall may also strike during a tick.
 		if !concurrent.Sleep(ctx, delay) {
 			return
 		}
-		h.slowness.scheduling.Begin(dueAt)
-		h.slowness.scheduling.Finish(dueAt, h.readClock())
+		wokeAt = h.readClock()
+		h.slowness.scheduling.AddTick(max(wokeAt-dueAt, 0), period)
 		for range tickCount {
 			h.advanceTick()
 		}
@@ -43,7 +44,7 @@ func (h *Host) advanceTick() {
 		}
 	}
 	h.isIdle.Store(isIdle)
-	if tick%probeTicks == 0 {
+	if h.isProbeDue(tick) {
 		h.exchangeProbes()
 	}
 	h.tickPeers(tick)

@@ -36,7 +36,7 @@ type electionState struct {
 // getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
 func (r *Replica) getVoterRank(excluded uint64) (rank int64) {
 	for _, member := range r.applied.Members {
-		if member.IsVoter() && (member.ReplicaID < r.id || r.environment.IsSlow) && member.ReplicaID != excluded {
+		if member.IsVoter() && (member.ReplicaID < r.id || r.isSlow()) && member.ReplicaID != excluded {
 			rank++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -29,6 +30,8 @@ type Environment struct {
 	SilentNodes []transport.NodeID
 	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
+	// FasterPeers lists the peers than which the node is much slower, the fastest first.
+	FasterPeers []slowness.FasterPeer
 	// LacksDiskSpace means that the replica accepts only the entries that a new leader must commit
 	// before it serves reads. With IsDiskCritical it accepts only those without data.
 	LacksDiskSpace, IsDiskCritical bool
@@ -104,7 +107,11 @@ type (
 		ReplicaIDs []uint64
 	}
 	// HandOver makes a leader transfer its leadership to the best other voter.
-	HandOver struct{ event }
+	HandOver struct {
+		event
+		// RequiresBetterLeader limits that to a slow leader with a faster voter.
+		RequiresBetterLeader bool
+	}
 	// Import appends at least one entry of a more recent log, without a leader. It is refused unless the log has Previous.
 	Import struct {
 		event

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -29,7 +30,7 @@ func (r *Replica) handOverLeadership() bool {
 		return false
 	}
 	r.refreshProgress()
-	return r.transferToSuccessor(r.newPlanner())
+	return r.transferTo(r.newPlanner().ChooseSuccessor())
 }
 
 // handOverIfUnreachable is handOverLeadership among the voters that are reachable.
@@ -44,25 +45,65 @@ func (r *Replica) handOverIfUnreachable() bool {
 		}
 		return r.getHealth(member)
 	}
-	return r.transferToSuccessor(planner)
+	return r.transferTo(planner.ChooseSuccessor())
 }
 
-func (r *Replica) transferToSuccessor(planner membership.Planner) bool {
-	successor := planner.ChooseSuccessor()
+// transferTo reports whether successor is a member.
+func (r *Replica) transferTo(successor membership.Member) bool {
 	if successor.ReplicaID != 0 && r.node.BasicStatus().LeadTransferee == raft.None {
 		r.node.TransferLeader(successor.ReplicaID)
 	}
 	return successor.ReplicaID != 0
 }
 
-// handOverIfSlow is handOverLeadership to a voter that would lead better. It needs no
-// backoff, because Environment.IsSlow seldom changes.
-func (r *Replica) handOverIfSlow() bool {
-	if !r.environment.IsSlow && !r.environment.IsRecovering {
+func (r *Replica) handleHandOver(e HandOver) bool {
+	if !e.RequiresBetterLeader {
+		return r.handOverLeadership()
+	}
+	if !r.isLeader() {
 		return false
 	}
+	r.refreshProgress()
+	return r.handOverIfSlow()
+}
+
+// isSlow reports whether the node is slow, or much slower than another voter.
+func (r *Replica) isSlow() bool {
+	return r.environment.IsSlow || slices.ContainsFunc(r.environment.FasterPeers, func(peer slowness.FasterPeer) bool {
+		return r.applied.FindNode(peer.Node).IsVoter()
+	})
+}
+
+// handOverIfSlow is handOverLeadership to a voter that would lead better. It needs no
+// backoff, because the verdicts on slowness seldom change.
+func (r *Replica) handOverIfSlow() bool {
+	if !r.isSlow() && !r.environment.IsRecovering {
+		return false
+	}
+	return r.transferTo(r.chooseBetterLeader())
+}
+
+// chooseBetterLeader returns a caught-up voter that is not slow: the preferred leader, or else the fastest.
+// Without one, it returns the fastest voter that is much faster now, whatever it was earlier.
+func (r *Replica) chooseBetterLeader() membership.Member {
 	planner := r.newPlanner()
-	return r.getHealth(planner.ChooseSuccessor()) == membership.CaughtUp && r.transferToSuccessor(planner)
+	best := planner.ChooseSuccessor()
+	isCaughtUp := r.getHealth(best) == membership.CaughtUp
+	if isCaughtUp && best.Node == planner.Target.PreferredLeader {
+		return best
+	}
+	for _, peer := range r.environment.FasterPeers {
+		member := r.applied.FindNode(peer.Node)
+		health := r.getHealth(member)
+		if member.IsVoter() && r.isServing(member) &&
+			(health == membership.CaughtUp || !isCaughtUp && peer.IsCurrent && health >= membership.Trailing) {
+			return member
+		}
+	}
+	if isCaughtUp {
+		return best
+	}
+	return membership.Member{}
 }
 
 func (r *Replica) missesVoter() bool {

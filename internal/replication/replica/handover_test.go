@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/slowness"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
 )
@@ -35,6 +36,43 @@ func TestLeadershipAvoidsSlowNodes(t *testing.T) {
 			d.step(SetTarget{Target: test.target})
 			d.exchangeHeartbeats(HeartbeatTicks, test.second, test.third)
 			d.requireSent(raftpb.MsgTimeoutNow, test.expected...)
+		})
+	}
+}
+
+func TestLeadershipGoesToTheFastestVoter(t *testing.T) {
+	const slow = FlagSlow | FlagApplyBehind
+	current := func(node transport.NodeID) slowness.FasterPeer {
+		return slowness.FasterPeer{Node: node, IsCurrent: true}
+	}
+	type peers = []slowness.FasterPeer
+	for name, test := range map[string]struct {
+		faster                    peers
+		second, third             Flags
+		preferredLeader, expected transport.NodeID
+	}{
+		"two slow voters":             {peers{current(3)}, slow, 0, 1, 3},
+		"two faster voters":           {peers{current(3), current(2)}, 0, 0, 1, 3},
+		"faster preferred leader":     {peers{current(3), current(2)}, 0, 0, 2, 2},
+		"voter that was slow earlier": {peers{current(3)}, slow, slow, 1, 3},
+		"all were slow earlier":       {peers{{Node: 3}}, slow, slow, 1, 0},
+		"faster node is no member":    {peers{current(4)}, 0, 0, 1, 0},
+		"faster voter does not serve": {peers{current(3)}, slow, FlagApplyBehind | FlagIndexUnavailable, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(t, 1, 3)
+			d.becomeLeader()
+			d.step(SetTarget{Target: membership.Target{PreferredLeader: 1}})
+			d.exchangeHeartbeats(HeartbeatTicks, test.second, test.third)
+			d.step(SetTarget{Target: membership.Target{PreferredLeader: test.preferredLeader}})
+			d.environment.FasterPeers = test.faster
+			d.step(HandOver{RequiresBetterLeader: true})
+			if test.expected == 0 {
+				d.requireSent(raftpb.MsgTimeoutNow)
+			} else {
+				d.requireSent(raftpb.MsgTimeoutNow, test.expected)
+			}
+			require.Equal(t, test.faster[0].Node != 4, d.replica.getFlags().Has(FlagSlow))
 		})
 	}
 }

@@ -35,7 +35,7 @@ const (
 	FlagUnreachable
 	// FlagRecipientUnreachable means that the sender's calls to the recipient go unanswered.
 	FlagRecipientUnreachable
-	// FlagSlow means Environment.IsSlow without a backlog. A voter adds FlagApplyBehind.
+	// FlagSlow means Environment.IsSlow, or a much faster voter, without a backlog. A voter adds FlagApplyBehind.
 	FlagSlow
 	// FlagLacksDiskSpace means Environment.LacksDiskSpace.
 	FlagLacksDiskSpace

@@ -74,7 +74,7 @@ func (r *Replica) getFlags() (flags Flags) {
 	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
-	} else if r.environment.IsSlow {
+	} else if r.isSlow() {
 		flags |= FlagSlow
 		// FlagApplyBehind keeps the leadership away from a voter.
 		if !r.applied.FindReplica(r.id).Learner {

@@ -2,7 +2,7 @@
 //
 // Each node adds up the delays that a request would meet on it, and exchanges them with its peers in
 // probes. It judges only itself, against the median peer, so a load or a fault that slows most
-// nodes makes none of them slow.
+// nodes makes none of them slow. It also compares itself with each peer, so that the fastest leads.
 package slowness
 
 import (
@@ -45,12 +45,36 @@ type Delays struct {
 func (d Delays) sumMachine() time.Duration { return d.RoundTrip + d.Sync + d.Scheduling }
 func (d Delays) sumAll() time.Duration     { return d.sumMachine() + d.Apply }
 
+const (
+	// meanHorizon is the time constant of a mean of Delays.
+	meanHorizon = 5 * time.Second
+	// maxSampleDuration keeps one long pause from dominating a mean.
+	maxSampleDuration = 500 * time.Millisecond
+)
+
+func getMeanWeight(duration time.Duration) float64 { return float64(duration) / float64(meanHorizon) }
+
+// addToMean moves the mean d toward latest, which covers duration.
+func (d *Delays) addToMean(latest Delays, duration time.Duration) {
+	for i, field := range d.listFields() {
+		*field += time.Duration(float64(*latest.listFields()[i]-*field) * getMeanWeight(duration))
+	}
+}
+
+func (d *Delays) listFields() [4]*time.Duration {
+	return [...]*time.Duration{&d.RoundTrip, &d.Sync, &d.Scheduling, &d.Apply}
+}
+
 // Detector judges one node. Its times are positive offsets on that node's monotonic clock.
 type Detector struct {
 	interval time.Duration
 	peers    map[transport.NodeID]*peer
 	// reported keeps a delay until the next is measured, so that an idle node does not seem fast.
 	reported Delays
+	// excess sums the differences from the median peer that have added to the score of machine.
+	excess Delays
+	// updatedAt is zero before the first Update.
+	updatedAt time.Duration
 
 	machine, overall verdict
 	machineCause     Cause
@@ -62,6 +86,17 @@ type peer struct {
 	receivedAt time.Duration
 	// roundTrip is that of the probe which this node sent at echoedAt.
 	roundTrip, echoedAt time.Duration
+	mean                Delays
+	// comparison says whether this node is much slower than the peer.
+	comparison verdict
+}
+
+// getReference includes the mean, because nodes that stall equally often do so at different times.
+func (p *peer) getReference() Delays {
+	if p.mean.sumAll() > p.probe.Delays.sumAll() {
+		return p.mean
+	}
+	return p.probe.Delays
 }
 
 // NewDetector returns a detector whose caller, once per interval, calls Update and sends each peer a NewProbe.
@@ -85,6 +120,7 @@ func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Prob
 		p = &peer{echoedAt: now}
 		d.peers[node] = p
 	}
+	p.mean.addToMean(probe.Delays, min(max(probe.SentAt-p.probe.SentAt, 0), maxSampleDuration))
 	p.probe, p.receivedAt = probe, now
 	// An echo of an earlier process's probe is wrong, and the next one replaces it.
 	if probe.EchoedAt > 0 && probe.EchoedAt <= now {
@@ -92,15 +128,25 @@ func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Prob
 	}
 }
 
-// Update ends an interval with the delays measured in it. members are the current peers.
-func (d *Detector) Update(now time.Duration, measured Delays, members map[transport.NodeID]bool) {
+// Update ends an interval with the delays measured in it, and the size of the log entries that the node has appended.
+// members are the current peers.
+func (d *Detector) Update(now time.Duration, measured Delays, logBytes int64, members map[transport.NodeID]bool) {
+	elapsed := max(now-cmp.Or(d.updatedAt, now-d.interval), 1)
+	d.updatedAt = now
+	newSample := func(own, reference time.Duration) sample {
+		return sample{own, reference, min(elapsed, maxSampleDuration), float64(logBytes) / elapsed.Seconds()}
+	}
 	maps.DeleteFunc(d.peers, func(node transport.NodeID, _ *peer) bool { return !members[node] })
 	measured.RoundTrip = d.getMedianRoundTrip(now)
 	reference := d.getReference()
-	if d.machine.addSample(measured.sumMachine(), reference.sumMachine(), d.interval) {
-		d.machineCause = findLargestExcess(measured, reference)
+	d.addExcess(measured, reference)
+	if d.machine.addSample(newSample(measured.sumMachine(), reference.sumMachine())) {
+		d.machineCause = findLargestExcess(d.excess)
 	}
-	d.overall.addSample(measured.sumAll(), reference.sumAll(), d.interval)
+	d.overall.addSample(newSample(measured.sumAll(), reference.sumAll()))
+	for _, p := range d.peers {
+		p.comparison.addSample(newSample(measured.sumAll(), p.getReference().sumAll()))
+	}
 	measured.Sync, measured.Apply = cmp.Or(measured.Sync, d.reported.Sync), cmp.Or(measured.Apply, d.reported.Apply)
 	d.reported = measured
 }
@@ -127,19 +173,27 @@ func (d *Detector) getReference() Delays {
 	}
 	reports := make([]Delays, 0, len(d.peers))
 	for _, p := range d.peers {
-		reports = append(reports, p.probe.Delays)
+		reports = append(reports, p.getReference())
 	}
 	slices.SortFunc(reports, func(a, b Delays) int { return cmp.Compare(a.sumAll(), b.sumAll()) })
 	return reports[len(reports)/2]
 }
 
-func findLargestExcess(own, reference Delays) Cause {
-	network, disk := own.RoundTrip-reference.RoundTrip, own.Sync-reference.Sync
+func (d *Detector) addExcess(own, reference Delays) {
+	if d.machine.score == 0 {
+		d.excess = Delays{}
+	}
+	for i, field := range d.excess.listFields() {
+		*field += *own.listFields()[i] - *reference.listFields()[i]
+	}
+}
+
+func findLargestExcess(excess Delays) Cause {
 	// A round trip and a sync each wait for a processor about three times.
-	switch max(network, disk, 3*(own.Scheduling-reference.Scheduling)) {
-	case network:
+	switch max(excess.RoundTrip, excess.Sync, 3*excess.Scheduling) {
+	case excess.RoundTrip:
 		return Network
-	case disk:
+	case excess.Sync:
 		return Disk
 	}
 	return Processor
@@ -154,6 +208,48 @@ func (d *Detector) GetCause() Cause {
 		return Apply
 	}
 	return NotSlow
+}
+
+// GetRetained returns the zero value if a restart may forget the verdict.
+func (d *Detector) GetRetained() Retained {
+	v := &d.overall
+	if d.machine.isSlow {
+		v = &d.machine
+	}
+	if v.retention <= minRecoveryTime {
+		return Retained{}
+	}
+	return Retained{Cause: d.GetCause(), Duration: v.retention, Load: v.slowLoad}
+}
+
+// RestoreVerdict continues from the GetRetained of an earlier process.
+func (d *Detector) RestoreVerdict(retained Retained) {
+	d.overall = verdict{
+		isSlow: true, recoveryTime: minRecoveryTime, retention: min(retained.Duration, maxRetention), slowLoad: retained.Load,
+	}
+	if retained.Cause.IsMachine() {
+		d.machine, d.machineCause = d.overall, retained.Cause
+	}
+}
+
+// FasterPeer is a peer than which this node is much slower.
+type FasterPeer struct {
+	Node transport.NodeID
+	// IsCurrent means that the latest samples show it, and not only earlier ones.
+	IsCurrent bool
+}
+
+// ListFasterPeers returns the fastest first. It omits silent peers, whose delays are unknown.
+func (d *Detector) ListFasterPeers(now time.Duration) (faster []FasterPeer) {
+	for node, p := range d.peers {
+		if p.comparison.isSlow && now-p.receivedAt <= maxCurrentTime {
+			faster = append(faster, FasterPeer{node, p.comparison.isCurrent()})
+		}
+	}
+	slices.SortFunc(faster, func(a, b FasterPeer) int {
+		return cmp.Or(cmp.Compare(d.peers[a.Node].mean.sumAll(), d.peers[b.Node].mean.sumAll()), cmp.Compare(a.Node, b.Node))
+	})
+	return faster
 }
 
 // ListSilentPeers returns the members that have echoed none of the last probes, in order of ID.

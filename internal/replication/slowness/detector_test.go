@@ -33,6 +33,8 @@ type cluster struct {
 	now      time.Duration
 	machines []*machine
 	inFlight []delivery
+	// logBytes is what each machine appends in an interval.
+	logBytes int64
 }
 
 func newCluster(t *testing.T, nodeCount int) *cluster {
@@ -79,7 +81,7 @@ func (c *cluster) updateMachine(from int, m *machine) {
 	for to := range c.machines {
 		members[transport.NodeID(to)] = to != from
 	}
-	m.detector.Update(readClock(from, c.now), m.delays, members)
+	m.detector.Update(readClock(from, c.now), m.delays, c.logBytes, members)
 	for to, other := range c.machines {
 		if to != from {
 			data := m.detector.NewProbe(readClock(from, c.now), transport.NodeID(to)).Encode()
@@ -166,7 +168,7 @@ func TestNodeThatIsSlowOnlyUnderLoadSeldomReturns(t *testing.T) {
 			returnCount++
 		}
 	}
-	require.InDelta(t, 3+int(time.Hour/(maxRecoverySamples*interval)), returnCount, 2)
+	require.InDelta(t, 3+int(time.Hour/maxRecoveryTime), returnCount, 2)
 }
 
 func TestLongestSyncOmitsSilentPeers(t *testing.T) {

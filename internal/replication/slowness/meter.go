@@ -28,6 +28,28 @@ func (m *Meter) Finish(start, now time.Duration) {
 	m.progressAt = now
 }
 
+// Lateness measures the mean wait for a processor from a periodic timer. The timer misses its ticks
+// during a stall, so a late one also counts for those.
+type Lateness struct {
+	// integral is that of the wait over coveredTime, in seconds squared.
+	integral    float64
+	coveredTime time.Duration
+}
+
+// AddTick takes the lateness of a timer that is due once per period.
+func (l *Lateness) AddTick(lateness, period time.Duration) {
+	coveredTime := max(lateness, period)
+	l.integral += lateness.Seconds() * (coveredTime + period).Seconds() / 2
+	l.coveredTime += coveredTime
+}
+
+// Collect returns the mean wait since the last Collect.
+func (l *Lateness) Collect() time.Duration {
+	mean := time.Duration(l.integral / max(l.coveredTime, 1).Seconds() * float64(time.Second))
+	*l = Lateness{}
+	return mean
+}
+
 // Mean combines Meters.
 type Mean struct {
 	total, longestStall time.Duration

@@ -3,55 +3,107 @@ package slowness
 import "time"
 
 const (
-	// A sample is slow if it exceeds the reference by the reference plus minExcess,
-	// and healthy if it does by less than half of that.
+	// A sample is slow if it exceeds the reference by the limit, which is the reference plus minExcess.
 	minExcess = 10 * time.Millisecond
-	// A slow sample adds 1 to the score, and about 1 for each interval of excess, up to maxSampleScore.
-	// Any other subtracts 1. So a node is slow after 10 intervals, or 3 to 5 of a stall.
-	slowScore      = 10
-	maxSampleScore = 4
-	// A node recovers after a number of healthy samples, from which any other takes unhealthyPenalty.
-	// Relief from its load may be all that made it healthy, so each relapse doubles that number.
-	minRecoverySamples = 50
-	maxRecoverySamples = 16 * minRecoverySamples
-	unhealthyPenalty   = 3
+	// A sample adds its duration to the score for each multiple of the limit beyond the first. So a long stall
+	// outweighs many healthy samples, each of which takes its duration off.
+	slowScore, maxScore = 1750 * time.Millisecond, 20 * time.Second
+	// maxRelativeExcess keeps products with a duration from overflowing.
+	maxRelativeExcess = 1e6
+	// One stall shows in up to two samples, and makes no node slow by itself.
+	minSlowSampleCount = 3
+
+	// A node recovers after a healthy time. Relief from its load may be all that made it healthy,
+	// so each relapse doubles that time.
+	minRecoveryTime = 10 * time.Second
+	maxRecoveryTime = 16 * minRecoveryTime
+	// The slowness is current until the healthy time reaches maxCurrentTime.
+	maxCurrentTime = 2 * time.Second
+
+	// A machine may be slow only under load. Each slow sample therefore retains the verdict for retentionFactor times
+	// its duration, unless the node does well at minLoadShare of the load of those samples.
+	retentionFactor = 20
+	maxRetention    = 10 * time.Minute
+	minLoadShare    = 0.25
+	// idleLoad covers the entries of a cluster without writes.
+	idleLoad = 1000
 )
+
+// Retained is the part of a verdict that outlasts a restart.
+type Retained struct {
+	Cause Cause
+	// Duration is how long the verdict lasts, unless the node does well at a part of Load.
+	Duration time.Duration
+	Load     float64
+}
+
+// sample compares this node's delay with a reference.
+type sample struct {
+	own, reference, duration time.Duration
+	// load is in bytes of log entries per second.
+	load float64
+}
 
 // verdict turns noisy samples into a state that seldom changes.
 type verdict struct {
 	isSlow bool
-	// score counts toward the other state.
-	score           int
-	recoverySamples int
-	// sampleCount is the age of the state.
-	sampleCount int
+	// age is that of the state.
+	age time.Duration
+
+	// score and slowSampleCount count toward isSlow.
+	score           time.Duration
+	slowSampleCount int
+
+	// healthyTime counts toward recoveryTime.
+	healthyTime, recoveryTime time.Duration
+	// retention is how long the verdict outlasts a load below minLoadShare of slowLoad.
+	retention time.Duration
+	slowLoad  float64
 }
 
 // addSample reports whether the sample has made the node slow.
-func (v *verdict) addSample(own, reference, interval time.Duration) bool {
-	excess, limit := own-reference, reference+minExcess
-	switch {
-	case v.isSlow && excess < limit/2:
-		v.score++
-	case v.isSlow:
-		v.score -= unhealthyPenalty
-	case excess > limit:
-		v.score += int(min(1+excess/(interval+limit), maxSampleScore))
-	default:
-		v.score--
+func (v *verdict) addSample(s sample) bool {
+	v.age += s.duration
+	relativeExcess := min(float64(s.own-s.reference)/float64(s.reference+minExcess), maxRelativeExcess)
+	if v.isSlow {
+		v.updateRecovery(s, relativeExcess)
+		return false
 	}
-	v.score = max(v.score, 0)
-	v.sampleCount++
-	switch {
-	case v.isSlow && v.score >= v.recoverySamples:
-		*v = verdict{recoverySamples: v.recoverySamples}
-	case !v.isSlow && v.score >= slowScore:
-		// Only what follows a recovery closely is a relapse.
-		if v.sampleCount > 2*v.recoverySamples {
-			v.recoverySamples = 0
-		}
-		*v = verdict{isSlow: true, recoverySamples: min(max(2*v.recoverySamples, minRecoverySamples), maxRecoverySamples)}
-		return true
+	v.score = min(max(v.score+time.Duration((relativeExcess-1)*float64(s.duration)), 0), maxScore)
+	if v.score == 0 {
+		v.slowSampleCount = 0
 	}
-	return false
+	if relativeExcess <= 1 {
+		return false
+	}
+	if v.slowSampleCount++; v.slowSampleCount < minSlowSampleCount || v.score < slowScore {
+		return false
+	}
+	// Only what follows a recovery closely is a relapse.
+	if v.age > 2*v.recoveryTime {
+		v.recoveryTime = 0
+	}
+	*v = verdict{isSlow: true, recoveryTime: min(max(2*v.recoveryTime, minRecoveryTime), maxRecoveryTime), slowLoad: s.load}
+	return true
 }
+
+// updateRecovery takes the sample's excess as a fraction of the limit. The healthy time stands still at a mean of half.
+func (v *verdict) updateRecovery(s sample, relativeExcess float64) {
+	gain := min(1-2*relativeExcess, 1) * float64(s.duration)
+	v.healthyTime = min(max(v.healthyTime+time.Duration(max(gain, -float64(minRecoveryTime))), 0), v.recoveryTime)
+	switch {
+	case relativeExcess > 1:
+		v.retention = min(v.retention+retentionFactor*s.duration, maxRetention)
+		v.slowLoad += (s.load - v.slowLoad) * getMeanWeight(s.duration)
+	case !v.isCurrent() && s.load+idleLoad >= minLoadShare*v.slowLoad:
+		v.retention = max(v.retention-maxRetention/minRecoveryTime*s.duration, 0)
+	default:
+		v.retention = max(v.retention-s.duration, 0)
+	}
+	if v.healthyTime == v.recoveryTime && v.retention == 0 {
+		*v = verdict{recoveryTime: v.recoveryTime}
+	}
+}
+
+// isCurrent reports whether the node has been slow in its latest samples, and not only earlier.
+func (v *verdict) isCurrent() bool { return v.isSlow && v.healthyTime < maxCurrentTime }
