@@ -40,6 +40,7 @@ type BarrierRequest struct {
 	// IsDeferrable lets a busy node delay the barriers briefly, which saves CPU.
 	IsDeferrable bool
 	// Keys, unless nil, are the concatenated keys of the only records that the request reads.
+	// It then waits for no entry that changes only other records.
 	Keys []byte
 	// isProbe includes replicas that are not connected.
 	isProbe bool
@@ -107,6 +108,10 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 func (r *Replica) waitForBarrier(
 	ctx context.Context, joined host.Barrier, request BarrierRequest,
 ) (isComplete bool, err error) {
+	if request.Keys != nil && joined.WaitForReadIndex(ctx) && r.unapplied.areKeysCurrent(joined, request.Keys) {
+		joined.Leave()
+		return false, nil
+	}
 	if _, err = joined.Wait(ctx); err == nil {
 		return true, nil
 	}

@@ -39,6 +39,7 @@ type Replica struct {
 	digest     digestState
 	shortage   spaceShortage
 	undecided  undecidedKeys
+	unapplied  unappliedKeys
 }
 
 func newReplica(set *Set, state *store.ShardState, feed *builder.Feed) *Replica {

@@ -12,6 +12,9 @@ var (
 	// ResultLookups asks a leader for a write's saved results, which the previous release would take for a write.
 	ResultLookups = Feature{"lookups of saved results", Current}
 
+	// QuorumReads confirms a read barrier by any majority of the voters, with messages of its own.
+	QuorumReads = Feature{"quorum reads", Current}
+
 	// NearestFloat16 rounds a decimal to float16 once, which changes the fingerprint of some writes.
 	NearestFloat16 = Feature{"the nearest float16 of a decimal", Current}
 

@@ -16,20 +16,31 @@ type barrier struct {
 	waiterCount int
 	// sentAt precedes the first sending of the request.
 	sentAt time.Time
-	// index and err are readable once done is closed.
-	done  chan struct{}
-	index uint64
-	err   error
+	// read is zero while the barrier has no valid read index. Group.mutex guards it until done is closed.
+	read replica.ReadIndex
+	// confirmed is closed once the barrier has had a read index, and before done.
+	confirmed, done chan struct{}
+	// err is readable once done is closed.
+	err error
 }
 
-// barrierState holds a barrier at each stage. A call joins next, which is not
+func (b *barrier) closeConfirmed() {
+	select {
+	case <-b.confirmed:
+	default:
+		close(b.confirmed)
+	}
+}
+
+// barrierState holds the barriers at each stage, oldest first. A call joins next, which is not
 // sent yet, or the most advanced one that was sent after the call's request began.
 type barrierState struct {
-	next, inFlight *barrier
-	// completed is the last barrier to have been applied.
-	completed *barrier
+	next     *barrier
+	inFlight []*barrier
 	// confirmed have a read index and wait for Apply.
 	confirmed []*barrier
+	// completed is the latest barrier to have been applied.
+	completed *barrier
 	sentTick  int64
 	lastID    uint64
 }
@@ -66,10 +77,8 @@ func (g *Group) JoinBarrier(since time.Time) (joined Barrier, isSent bool) {
 	}
 	if state.next == nil {
 		state.lastID++
-		state.next = &barrier{id: state.lastID, done: make(chan struct{})}
-		if state.inFlight == nil {
-			g.host.rounds.addGroup(g)
-		}
+		state.next = &barrier{id: state.lastID, confirmed: make(chan struct{}), done: make(chan struct{})}
+		g.joinRound()
 	}
 	state.next.waiterCount++
 	return Barrier{group: g, shared: state.next}, false
@@ -83,8 +92,8 @@ func (s *barrierState) findSentAfter(since time.Time) *barrier {
 	if index := slices.IndexFunc(s.confirmed, isUsable); index >= 0 {
 		return s.confirmed[index]
 	}
-	if isUsable(s.inFlight) {
-		return s.inFlight
+	if index := slices.IndexFunc(s.inFlight, isUsable); index >= 0 {
+		return s.inFlight[index]
 	}
 	return nil
 }
@@ -115,7 +124,7 @@ func (b Barrier) Wait(ctx context.Context) (index uint64, err error) {
 		b.Leave()
 		return 0, ctx.Err()
 	}
-	return b.shared.index, b.shared.err
+	return b.shared.read.Index, b.shared.err
 }
 
 // Leave gives up the share. The barrier is still sent once, and may be joined again.
@@ -127,40 +136,56 @@ func (b Barrier) Leave() {
 	}
 }
 
+func (s *barrierState) maySendNext() bool {
+	return s.next != nil && len(s.inFlight) < replica.MaxPendingReads
+}
+
+func (g *Group) joinRound() {
+	if g.barriers.maySendNext() {
+		g.host.rounds.addGroup(g, len(g.barriers.inFlight) == 0)
+	}
+}
+
 func (g *Group) sendNextBarrier() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.barriers.inFlight == nil {
+	if g.barriers.maySendNext() {
 		g.resendBarrier()
 	}
 }
 
-// resendBarrier sends the request in flight again, or else the next one.
+// resendBarrier sends the next request if it may, or else the latest one again.
 func (g *Group) resendBarrier() {
 	state := &g.barriers
-	if state.inFlight == nil && state.next != nil {
+	if state.maySendNext() {
 		state.next.sentAt = time.Now()
-		state.inFlight, state.next = state.next, nil
+		state.inFlight, state.next = append(state.inFlight, state.next), nil
 	}
-	if state.inFlight != nil {
+	if count := len(state.inFlight); count > 0 {
 		state.sentTick = g.host.tick.Load()
-		g.stepLocked(replica.RequestReadIndex{ID: state.inFlight.id})
+		g.stepLocked(replica.RequestReadIndex{ID: state.inFlight[count-1].id})
 	}
 }
 
+// confirmBarrier also gives the read index to the barriers that were sent earlier.
 func (g *Group) confirmBarrier(read replica.ReadIndex) {
 	state := &g.barriers
-	if state.inFlight == nil || state.inFlight.id != read.ID {
-		return
+	count := slices.IndexFunc(state.inFlight, func(b *barrier) bool { return b.id == read.ID }) + 1
+	for _, b := range state.inFlight[:count] {
+		b.read = read
+		b.closeConfirmed()
 	}
-	state.inFlight.index = read.Index
-	if read.Undecided != (replica.Undecided{}) {
-		state.inFlight.err = &UndecidedError{read.Undecided}
+	state.confirmed = append(state.confirmed, state.inFlight[:count]...)
+	state.inFlight = slices.Delete(state.inFlight, 0, count)
+	g.joinRound()
+}
+
+// voidConfirmed makes the barriers that are not applied yet await another read index.
+func (s *barrierState) voidConfirmed() {
+	for _, b := range s.confirmed {
+		b.read = replica.ReadIndex{}
 	}
-	state.confirmed, state.inFlight = append(state.confirmed, state.inFlight), nil
-	if state.next != nil {
-		g.host.rounds.addGroup(g)
-	}
+	s.inFlight, s.confirmed = append(s.confirmed, s.inFlight...), nil
 }
 
 // releaseThrough completes the barriers that are applied, and drops the abandoned
@@ -171,12 +196,17 @@ func (s *barrierState) releaseThrough(appliedIndex uint64) {
 	}
 	latest := s.confirmed[len(s.confirmed)-1]
 	s.confirmed = slices.DeleteFunc(s.confirmed, func(b *barrier) bool {
-		if b.index <= appliedIndex {
-			close(b.done)
-			s.completed = b
-			return true
+		if b.read.Index > appliedIndex {
+			return b.waiterCount == 0 && b != latest
 		}
-		return b.waiterCount == 0 && b != latest
+		if b.read.Undecided != (replica.Undecided{}) {
+			b.err = &UndecidedError{b.read.Undecided}
+		}
+		close(b.done)
+		if s.completed == nil || !b.sentAt.Before(s.completed.sentAt) {
+			s.completed = b
+		}
+		return true
 	})
 }
 
@@ -185,16 +215,15 @@ func (g *Group) tickBarriers(tick int64) {
 	if tick-state.sentTick < barrierRetryTicks {
 		return
 	}
-	if state.inFlight != nil && state.inFlight.waiterCount == 0 {
-		state.inFlight = nil
-	}
+	state.inFlight = slices.DeleteFunc(state.inFlight, func(b *barrier) bool { return b.waiterCount == 0 })
 	g.resendBarrier()
 }
 
 func (s *barrierState) failAll(err error) {
-	for _, b := range append(s.confirmed, s.inFlight, s.next) {
+	for _, b := range append(slices.Concat(s.confirmed, s.inFlight), s.next) {
 		if b != nil {
-			b.index, b.err = 0, err
+			b.read, b.err = replica.ReadIndex{}, err
+			b.closeConfirmed()
 			close(b.done)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -64,6 +65,8 @@ type Config struct {
 	// While IsMembershipFrozen, which may be nil, returns true for a group, its leader
 	// takes no step toward its target. It must not block.
 	IsMembershipFrozen func(membership.GroupID) bool
+	// VersionGate decides on version.QuorumReads.
+	VersionGate *version.Gate
 	// SnapshotBytesPerSecond limits all outgoing snapshots together. Zero means 256 MiB.
 	SnapshotBytesPerSecond int64
 }

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
@@ -137,6 +138,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		LacksDiskSpace:       lacksDiskSpace,
 		IsDiskCritical:       isDiskCritical,
 		LongestSyncTicks:     h.slowness.longestSyncTicks.Load(),
+		AllowsQuorumReads:    h.config.VersionGate.IsActive(version.QuorumReads),
 		IsLogNew:             h.startup.isLogNew,
 		RequiresConfirmation: h.confirmation.isPending.Load(),
 		ConfirmedBy:          *h.startup.confirmedBy.Load(),
@@ -170,6 +172,9 @@ func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
 	if effects.Outcomes != nil {
 		go reportOutcomes(effects.Outcomes)
 	}
+	if effects.AreReadIndexesVoid {
+		g.barriers.voidConfirmed()
+	}
 	for _, read := range effects.ReadIndexes {
 		g.confirmBarrier(read)
 	}
@@ -190,7 +195,7 @@ func (g *Group) performEffects(effects *replica.Effects, reservedBytes int64) {
 		}
 	}
 	// Each of these steps overwrites effects.
-	if effects.HasNewLeader {
+	if effects.HasNewLeader || effects.AreReadIndexesVoid {
 		g.resendBarrier()
 	}
 	for _, result := range results {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -8,7 +9,7 @@ import (
 const (
 	// For busyDuration after a round that served busyRequestCount requests,
 	// deferrable ones wait until roundInterval has passed since the previous round.
-	// Fewer concurrent requests never wait.
+	// So does a round whose groups all have a barrier in flight.
 	busyDuration     = 20 * time.Millisecond
 	busyRequestCount = 3
 	roundInterval    = time.Millisecond
@@ -23,17 +24,21 @@ type barrierRounds struct {
 	requestCount           int
 	lastSince              time.Time
 	isUrgent               bool
-	busyUntil, nextRoundAt time.Time
+	busyUntil, lastRoundAt time.Time
 	timer                  *time.Timer
 	isScheduled            bool
-	// groups have a barrier to send and none in flight.
-	groups []*Group
+	// groups have a barrier to send. hasIdleGroup means that one of them has none in flight.
+	groups       []*Group
+	hasIdleGroup bool
 }
 
-func (r *barrierRounds) addGroup(g *Group) {
+func (r *barrierRounds) addGroup(g *Group, isIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.groups = append(r.groups, g)
+	if !slices.Contains(r.groups, g) {
+		r.groups = append(r.groups, g)
+	}
+	r.hasIdleGroup = r.hasIdleGroup || isIdle
 }
 
 // SendBarriers sends the barriers that one request has joined with since. On a
@@ -61,25 +66,28 @@ func (h *Host) takeRound() (groups []*Group) {
 	r := &h.rounds
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.groups) == 0 || r.isScheduled && !r.isUrgent {
+	if len(r.groups) == 0 {
 		return nil
 	}
 	now := time.Now()
-	if delay := r.nextRoundAt.Sub(now); delay > 0 && !r.isUrgent {
-		if r.isScheduled = true; r.timer == nil {
+	mayWait := !r.hasIdleGroup || (!r.isUrgent && r.lastRoundAt.Before(r.busyUntil))
+	if delay := roundInterval - now.Sub(r.lastRoundAt); delay > 0 && mayWait {
+		if r.timer == nil {
 			r.timer = time.AfterFunc(delay, h.startScheduledRound)
-		} else {
+		} else if !r.isScheduled {
 			r.timer.Reset(delay)
 		}
+		r.isScheduled = true
 		return nil
 	}
 	if r.requestCount >= busyRequestCount {
 		r.busyUntil = now.Add(busyDuration)
 	}
-	if now.Before(r.busyUntil) {
-		r.nextRoundAt = now.Add(roundInterval)
+	if r.isScheduled && r.timer.Stop() {
+		r.isScheduled = false
 	}
-	groups, r.groups, r.requestCount, r.isUrgent = r.groups, nil, 0, false
+	groups, r.groups, r.lastRoundAt = r.groups, nil, now
+	r.requestCount, r.isUrgent, r.hasIdleGroup = 0, false, false
 	return groups
 }
 

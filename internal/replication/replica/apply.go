@@ -91,6 +91,7 @@ func (r *Replica) handleApplied(e Applied) {
 	r.completeProposals(e.Entries, e.Results)
 	if e.Change != nil {
 		r.node.ApplyConfChange(e.Change)
+		r.resetQuorumReads(r.quorum.isActive)
 		r.config.Logger.Info("the membership changed", "index", r.applied.Index, "members", r.applied.Members)
 	}
 	count := 0

@@ -29,6 +29,9 @@ type Effects struct {
 	TruncateIndex uint64
 
 	HasNewStatus, HasNewLeader bool
+	// AreReadIndexesVoid means that the term or the membership has changed. Each request of an earlier Step must be
+	// repeated, unless its ReadIndex was applied before this one.
+	AreReadIndexesVoid bool
 	// Stopped is why the replica has stopped in this step.
 	Stopped error
 	// IsRemoved means that the replica's log and data must be destroyed.
@@ -66,6 +69,7 @@ type Outcome struct {
 }
 
 // ReadIndex says that no entry after Index was committed when ID was first requested, except perhaps those of Undecided.
+// The entry at Index may not be committed yet.
 type ReadIndex struct {
 	ID, Index uint64
 	Undecided Undecided

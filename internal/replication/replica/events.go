@@ -39,6 +39,8 @@ type Environment struct {
 	IsIndexUnavailable bool
 	// LongestSyncTicks is how long a log write now takes on the slowest of the node and its peers.
 	LongestSyncTicks int64
+	// AllowsQuorumReads means that all nodes understand KindBoundRequest. Once true, it stays true.
+	AllowsQuorumReads bool
 	// IsLogNew means that this process created the log.
 	IsLogNew bool
 	// RequiresConfirmation means that the log may be out of date, so the replica is silent until Confirm.

@@ -135,6 +135,7 @@ func (d *driver) step(event Event) *Effects {
 	p.Apply, p.Outcomes = append(p.Apply, effects.Apply...), append(p.Outcomes, effects.Outcomes...)
 	p.ReadIndexes, p.Transfers = append(p.ReadIndexes, effects.ReadIndexes...), append(p.Transfers, effects.Transfers...)
 	p.Read, p.IsRemoved = cmp.Or(effects.Read, p.Read), p.IsRemoved || effects.IsRemoved
+	p.AreReadIndexesVoid = p.AreReadIndexesVoid || effects.AreReadIndexesVoid
 	return effects
 }
 

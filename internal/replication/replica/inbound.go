@@ -27,8 +27,14 @@ func (r *Replica) handleReceived(e Received) {
 		}
 	case kind == KindNoReplica:
 		r.noteFollowerMessage(e.Message)
+	case kind == KindBoundRequest || kind == KindBoundResponse:
+		r.handleBound(e.Message)
 	default:
 		r.handleRaftMessage(e)
+		if e.Message.Flags.Has(FlagQuorumReads) {
+			r.collectReady() // The message may have begun the term.
+			r.quorum.isActive = r.quorum.isActive || m.GetTerm() == r.hardState.Term
+		}
 	}
 }
 

@@ -63,6 +63,8 @@ func ContainsEntry(log Log, state membership.AppliedState) bool {
 func (r *Replica) startNode() (err error) {
 	_, last := r.config.Log.GetBounds()
 	r.hardState, r.lastIndex = r.config.Log.GetState(), last.Index
+	r.lastMembershipIndex = last.Index
+	r.resetQuorumReads(false)
 	r.outbox.start(durableState{r.hardState, last})
 	// The commit index is stored only along with other changes.
 	r.hardState.Commit = max(r.hardState.Commit, r.applied.Index)

@@ -21,6 +21,10 @@ const (
 	// KindResignation tells a follower that the leader of a term has stepped down.
 	// With term 0 it is a probe for KindNoReplica, which a replica of any release ignores.
 	KindResignation
+	// KindBoundRequest asks a voter for its part in a quorum read. See sendBound.
+	KindBoundRequest
+	// KindBoundResponse answers KindBoundRequest. Without a context, it only reports a follower's durable index.
+	KindBoundResponse
 )
 
 // Flags describe the sender of a Message. Their values are part of the wire format, which uses bit 0 itself.
@@ -47,6 +51,8 @@ const (
 	FlagAwaitingFirstCommit
 	// FlagMissesVoter means that another voter is one of the sender's Environment.SilentNodes.
 	FlagMissesVoter
+	// FlagQuorumReads means that the sender leads, and that the group uses quorum reads for the rest of the term.
+	FlagQuorumReads
 )
 
 // Has reports whether flag is set.
@@ -56,7 +62,7 @@ func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
 type Message struct {
 	Kind  Kind
 	Flags Flags
-	// Raft holds only From, To and Term from KindNoReplica on.
+	// Raft holds only From, To and Term from KindNoReplica to KindResignation.
 	Raft *raftpb.Message
 }
 
@@ -71,9 +77,12 @@ func (e Message) GetAppendBytes() int64 {
 // IsValid makes the checks that need no replica state.
 func (e Message) IsValid() bool {
 	m := e.Raft
-	if m.GetTo() == 0 || m.GetFrom() == 0 || m.GetTo() == m.GetFrom() || e.Kind > KindResignation ||
+	if m.GetTo() == 0 || m.GetFrom() == 0 || m.GetTo() == m.GetFrom() || e.Kind > KindBoundResponse ||
 		max(m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()) > membership.MaxRaftValue {
 		return false
+	}
+	if e.Kind >= KindBoundRequest {
+		return len(m.GetContext()) == 0 || len(m.GetContext()) == 8
 	}
 	if e.Kind >= KindNoReplica {
 		return true

@@ -66,6 +66,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.isLeader() && r.hardState.Commit < r.leadership.firstIndex {
 		flags |= FlagAwaitingFirstCommit
 	}
+	if r.leadsQuorumReads() {
+		flags |= FlagQuorumReads
+	}
 	if r.environment.IsIndexUnavailable {
 		flags |= FlagIndexUnavailable
 	}

@@ -35,6 +35,7 @@ type pendingWrite struct {
 	result durableState
 	// firstIndex is zero if the write has no entries.
 	firstIndex uint64
+	entries    []*raftpb.Entry
 	messages   []*raftpb.Message
 }
 
@@ -63,7 +64,7 @@ func (o *outbox) beginWrite(write Write, tick int64) {
 		o.progressTick = tick
 	}
 	o.latest.State = write.State
-	o.pending = append(o.pending, pendingWrite{result: o.latest, firstIndex: firstIndex})
+	o.pending = append(o.pending, pendingWrite{result: o.latest, firstIndex: firstIndex, entries: write.Entries})
 	o.effects.Writes = append(o.effects.Writes, write)
 }
 

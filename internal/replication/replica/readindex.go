@@ -5,26 +5,38 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/wal"
 )
 
 func (r *Replica) requestReadIndex(id uint64) {
-	if r.isStalled() {
+	switch {
+	case r.usesQuorumReads():
+		r.requestQuorumRead(id)
+	case r.isStalled():
 		r.requestStalledRead(id)
-		return
+	default:
+		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
 	}
-	r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, id))
 }
 
 func (r *Replica) confirmReadIndex(read raft.ReadState) {
-	confirmed := ReadIndex{ID: binary.LittleEndian.Uint64(read.RequestCtx), Index: r.raiseReadIndex(read.Index)}
-	r.effects.ReadIndexes = append(r.effects.ReadIndexes, confirmed)
-	r.applying.readIndex = max(r.applying.readIndex, confirmed.Index)
+	r.reportReadIndex(binary.LittleEndian.Uint64(read.RequestCtx), r.raiseReadIndex(read.Index))
+}
+
+func (r *Replica) reportReadIndex(id, index uint64) {
+	r.effects.ReadIndexes = append(r.effects.ReadIndexes, ReadIndex{ID: id, Index: index})
+	r.applying.readIndex = max(r.applying.readIndex, index)
 	r.applying.markDue()
 }
 
 // raiseReadIndex covers a sole voter, which Raft lets answer before it has
 // committed in its term, when its commit index may be lower than before a restart.
+// It also covers the entries that the followers may have committed by themselves.
 func (r *Replica) raiseReadIndex(index uint64) uint64 {
+	if r.leadsQuorumReads() {
+		return r.lastIndex
+	}
 	if r.isLeader() {
 		return max(index, r.leadership.firstIndex)
 	}
@@ -44,4 +56,28 @@ func (r *Replica) answerReadIndex(request *raftpb.Message) bool {
 		Term: request.LogTerm, Index: new(r.hardState.Commit), Entries: request.GetEntries(),
 	})
 	return true
+}
+
+// ListUnapplied returns the entries from low through high, without those that are applied. isComplete is false unless
+// all of them are in memory, and the log is known to agree with that of the current term's leader.
+func (r *Replica) ListUnapplied(low, high, maxBytes uint64) (entries []*raftpb.Entry, isComplete bool) {
+	low, durableIndex := max(low, r.applied.Index+1), r.getDurableIndex()
+	if r.node == nil || durableIndex == 0 || high > r.lastIndex {
+		return nil, false
+	}
+	if low <= min(high, durableIndex) {
+		var err error
+		entries, err = r.config.Log.PeekEntries(low, min(high, durableIndex)+1, maxBytes)
+		if err != nil || wal.CountLoaded(entries) < len(entries) {
+			return nil, false
+		}
+	}
+	for _, write := range r.outbox.pending {
+		for _, entry := range write.entries {
+			if entry.GetIndex() == low+uint64(len(entries)) && entry.GetIndex() <= high {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries, low+uint64(len(entries)) > high
 }

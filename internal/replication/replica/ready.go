@@ -62,12 +62,15 @@ func (r *Replica) mirrorState(ready *raft.Ready) {
 	if state := ready.HardState; state != nil {
 		if state.GetTerm() != r.hardState.Term {
 			r.election.termTick = r.environment.Tick
+			r.resetQuorumReads(false)
 		}
 		r.hardState.Term, r.hardState.Vote, r.hardState.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		r.effects.HasNewStatus = true
 	}
-	if count := len(ready.Entries); count > 0 {
-		r.lastIndex = ready.Entries[count-1].GetIndex()
+	for _, entry := range ready.Entries {
+		if r.lastIndex = entry.GetIndex(); IsMembershipEntry(entry) {
+			r.lastMembershipIndex = max(r.lastMembershipIndex, r.lastIndex)
+		}
 	}
 	if ready.SoftState == nil {
 		return
