@@ -73,6 +73,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 ## Searches and queries
 
 - [Validating index candidates at the coordinator](query-validation.md)
+- [A read barrier in one round trip to the faster peer](quorum-reads.md)
 - [Reads of several steps beside edits](reads-beside-edits.md)
 - [The lag bound on reads](lag-bound.md)
 - [Field indexes](field-indexes.md)
