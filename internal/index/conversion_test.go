@@ -43,7 +43,7 @@ func insertClustered(t *testing.T, x *Index, start, end int, firstComponent floa
 	}
 }
 
-func getShortCodeShare(t *testing.T, x *Index) (share float64) {
+func getShortCodeShare(t testing.TB, x *Index) (share float64) {
 	require.NoError(t, x.UseVectors(DefaultEmbeddingID, func(vectors *vectorindex.Index) error {
 		share = vectors.GetShortCodeShare()
 		return nil

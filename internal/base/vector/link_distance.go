@@ -12,18 +12,24 @@ func (t *CodeTable) computeDecodedLinkDistances(source uint32, slots []uint32, d
 	buffers := t.acquireBuffers()
 	defer t.buffers.Put(buffers)
 	t.DecodeSlot(source, buffers.source)
+	t.computeLinkDistancesFromValues(buffers.source, buffers.target, t.isSlotExtended(source), slots, distances)
+}
+
+// computeLinkDistancesFromValues skips the slots with plain codes, unless isSourceExtended. It overwrites scratch.
+func (t *CodeTable) computeLinkDistancesFromValues(
+	source, scratch []float32, isSourceExtended bool, slots []uint32, distances []float32,
+) {
 	var sourceNorm float64
 	if t.metric != L2 {
-		_, squaredNorm := sumLinkSquares(buffers.source, buffers.source, false)
+		_, squaredNorm := sumLinkSquares(source, source, false)
 		sourceNorm = math.Sqrt(squaredNorm) + minLinkNorm
 	}
-	isSourceExtended := t.isSlotExtended(source)
 	for i, slot := range slots {
 		if !isSourceExtended && !t.isSlotExtended(slot) {
 			continue
 		}
-		t.DecodeSlot(slot, buffers.target)
-		squaredDistance, squaredNorm := sumLinkSquares(buffers.source, buffers.target, true)
+		t.DecodeSlot(slot, scratch)
+		squaredDistance, squaredNorm := sumLinkSquares(source, scratch, true)
 		switch norm := math.Sqrt(squaredNorm) + minLinkNorm; {
 		case t.metric == L2:
 			distances[i] = clampToFloat32(math.Sqrt(squaredDistance))

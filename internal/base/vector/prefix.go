@@ -43,9 +43,22 @@ func (t *CodeTable) EstimateLinkDistances(source uint32, slots []uint32, prefixL
 		t.ComputeLinkDistances(source, slots, distances)
 		return
 	}
+	// Cosine needs no factors, which are in another cache line.
+	code := Code{components: t.getRow(source)}
+	if t.metric != Cosine {
+		code = t.GetCode(source)
+	}
+	t.estimateLinkDistancesFromCode(&code, slots, prefixLength, distances)
+	if hasExtendedCodes && slices.ContainsFunc(slots, t.isSlotExtended) {
+		t.computeDecodedLinkDistances(source, slots, distances)
+	}
+}
+
+// estimateLinkDistancesFromCode takes a plain code, and a prefixLength below that of a whole code.
+func (t *CodeTable) estimateLinkDistancesFromCode(code *Code, slots []uint32, prefixLength int, distances []float32) {
 	var sums [prefixBatchSize]prefixSums
-	prefix := t.getRow(source)[:prefixLength]
-	multiplyPrefixes(prefix, t.components.Items, t.stride, []uint32{source}, &sums)
+	prefix := code.components[:prefixLength]
+	multiplyPrefixes(prefix, code.components, t.stride, []uint32{0}, &sums)
 	sourceNorm := sums[0].squaredNorm
 	for start := 0; start < len(slots); start += prefixBatchSize {
 		batch := slots[start:min(len(slots), start+prefixBatchSize)]
@@ -57,15 +70,12 @@ func (t *CodeTable) EstimateLinkDistances(source uint32, slots []uint32, prefixL
 		extrapolation := math.Sqrt(float64(t.stride) / float64(prefixLength))
 		for i, slot := range batch {
 			distance := extrapolation *
-				computeEuclidean(t.scales.Items[source], t.scales.Items[slot], sourceNorm, sums[i].squaredNorm, sums[i].product)
+				computeEuclidean(code.scale, t.scales.Items[slot], sourceNorm, sums[i].squaredNorm, sums[i].product)
 			if t.metric == Dot {
-				distance /= t.getLinkNorm(source) * t.getLinkNorm(slot)
+				distance /= computeLinkNorm(code.scale, code.squaredNorm) * t.getLinkNorm(slot)
 			}
 			distances[start+i] = clampToFloat32(distance)
 		}
-	}
-	if hasExtendedCodes && slices.ContainsFunc(slots, t.isSlotExtended) {
-		t.computeDecodedLinkDistances(source, slots, distances)
 	}
 }
 

@@ -11,7 +11,8 @@ const (
 	RefreshCache
 	// DropCache gives the cache's memory to a write that lacks it.
 	DropCache
-	// ReleaseDropped makes the memory of values that a schema change has dropped usable for others.
+	// ReleaseDropped makes the memory of values that a schema change has dropped, or a conversion has replaced,
+	// usable for others.
 	ReleaseDropped
 
 	// CompactValues is the first step of a compaction, which runs each step until no structure has work for it, and

@@ -120,6 +120,8 @@ func (x *Index) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err
 			return hasWorked, err
 		}
 		return x.convertCodes(conversionSlotsPerStep)
+	case component.ReleaseDropped:
+		return x.releaseKeptCodes(), nil
 	case component.RefreshCache:
 		return x.refreshTags()
 	case component.DropCache:

@@ -59,25 +59,53 @@ func (t *Table) decodeLinkSource(s *linkSource, slot uint32, prefixLength int) {
 	s.slot, s.factors, s.hasValues, s.fineTargetCount = slot, *t.getFactors(slot), false, 0
 	f, v := &s.factors, &s.rounded
 	s.norm, v.components = f.norm, v.components[:prefixLength]
-	var squareSum int32
-	if a := &t.anchors.factors.Items[f.anchorID]; a.depth <= 1 {
-		anchorStep, levelScale := f.getAnchorWeight()*a.step, f.norm*float64(f.scale)
-		v.step = anchorStep + levelScale*maxLevel/math.MaxInt8 + math.SmallestNonzeroFloat64
-		var sum int32
-		sum, squareSum = combineLevels(t.getLevels(slot), t.getAnchorComponents(f.anchorID), v.components,
-			int16(anchorStep/v.step*math.MaxInt16), int16(levelScale/v.step*levelWeightUnit))
-		v.offset = maxLevel * float64(sum)
-	} else {
+	a := &t.anchors.factors.Items[f.anchorID]
+	if a.depth > 1 {
 		t.decodeSourceValues(s)
-		v.step = f.norm * float64(vector.Quantize(s.values[:prefixLength], v.components)) / math.MaxInt8
-		v.offset = maxLevel * multiplyComponents(v.components, unitComponents)
-		squareSum = int32(multiplyComponents(v.components, v.components))
+		t.roundSourceValues(s)
+		return
 	}
-	squaredNorm := f.norm * f.norm
-	squaredError := squaredNorm * float64(f.errorNorm) * float64(f.errorNorm)
-	squaredPrefix := v.step * v.step * float64(squareSum)
+	anchorStep, levelScale := f.getAnchorWeight()*a.step, f.norm*float64(f.scale)
+	v.step = anchorStep + levelScale*maxLevel/math.MaxInt8 + math.SmallestNonzeroFloat64
+	sum, squareSum := combineLevels(t.getLevels(slot), t.getAnchorComponents(f.anchorID), v.components,
+		int16(anchorStep/v.step*math.MaxInt16), int16(levelScale/v.step*levelWeightUnit))
+	t.setSourceOffsets(s, float64(sum), float64(squareSum))
+}
+
+// roundSourceValues fills the rounded components of s from its values.
+func (t *Table) roundSourceValues(s *linkSource) {
+	v := &s.rounded
+	v.step = s.norm * float64(vector.Quantize(s.values[:len(v.components)], v.components)) / math.MaxInt8
+	t.setSourceOffsets(s, multiplyComponents(v.components, unitComponents), multiplyComponents(v.components, v.components))
+}
+
+// setSourceOffsets takes the sum of the rounded components of s, and that of their squares.
+func (t *Table) setSourceOffsets(s *linkSource, sum, squareSum float64) {
+	v, errorNorm := &s.rounded, s.norm*float64(s.factors.errorNorm)
+	v.offset = maxLevel * sum
 	// The source's error adds its square to each distance from the decoded point.
-	s.offset = squaredPrefix - squaredError*float64(prefixLength)/float64(t.length)
+	s.offset = v.step*v.step*squareSum - errorNorm*errorNorm*float64(len(v.components))/float64(t.length)
+}
+
+// LinkSource is a point without a slot, as the source of link distances. Its zero value is ready for use.
+type LinkSource struct{ linkSource }
+
+// SetLinkSource stores in source the product of values and multiplier, as vector.CodeTable.DecodeCode returns them.
+func (t *Table) SetLinkSource(source *LinkSource, values []float32, multiplier float64) {
+	s := &source.linkSource
+	t.setQuery(&s.Query, values, math.Sqrt(vector.ComputeProduct(values, values)), multiplier)
+	s.hasValues, s.fineTargetCount, s.rounded.components = true, 0, s.rounded.components[:0]
+}
+
+// EstimateLinkDistancesFrom is EstimateLinkDistances for a source without a slot.
+func (t *Table) EstimateLinkDistancesFrom(source *LinkSource, slots []uint32, prefixLength int, distances []float32) {
+	s := &source.linkSource
+	if len(s.rounded.components) != prefixLength {
+		s.reset(t.length)
+		s.rounded.components = s.rounded.components[:prefixLength]
+		t.roundSourceValues(s)
+	}
+	t.estimateLinks(s, slots, distances)
 }
 
 func (t *Table) decodeSourceValues(s *linkSource) {
@@ -94,7 +122,11 @@ func (t *Table) EstimateLinkDistances(sourceSlot uint32, slots []uint32, prefixL
 	if !ok {
 		cache = &linkSourceCache{}
 	}
-	s := t.getLinkSource(cache, sourceSlot, prefixLength)
+	t.estimateLinks(t.getLinkSource(cache, sourceSlot, prefixLength), slots, distances)
+	t.linkSources.Put(cache)
+}
+
+func (t *Table) estimateLinks(s *linkSource, slots []uint32, distances []float32) {
 	var (
 		products [batchSize]int32
 		squares  [batchSize]float64
@@ -113,11 +145,10 @@ func (t *Table) EstimateLinkDistances(sourceSlot uint32, slots []uint32, prefixL
 			}
 		} else {
 			for i, slot := range batch {
-				output[i] = ConvertToLinkDistance(t.metric, math.Abs(squares[i]), s.norm, t.GetSlotNorm(slot))
+				output[i] = convertToLinkDistance(t.metric, math.Abs(squares[i]), s.norm, t.GetSlotNorm(slot))
 			}
 		}
 	}
-	t.linkSources.Put(cache)
 }
 
 // estimateOrdinaryLinks is like estimateOrdinaryScores, for squared Euclidean distances.
@@ -184,8 +215,8 @@ func (t *Table) multiplyFineCode(q *Query, slot uint32) int32 {
 	return products[0]
 }
 
-// ConvertToLinkDistance takes the squared Euclidean distance between two points, and their lengths, under L2 or Dot.
-func ConvertToLinkDistance(metric vector.Metric, square, normA, normB float64) float32 {
+// convertToLinkDistance takes the squared Euclidean distance between two points, and their lengths, under L2 or Dot.
+func convertToLinkDistance(metric vector.Metric, square, normA, normB float64) float32 {
 	distance := math.Sqrt(square)
 	if metric == vector.Dot {
 		distance /= (normA + minLinkNorm) * (normB + minLinkNorm)

@@ -50,15 +50,6 @@ func (c *prefixController) adjustLength() {
 	}
 }
 
-// prefetchCodes starts loading prefixLength components of slots, whose distances are computed next.
-func (g *Graph) prefetchCodes(slots []uint32, prefixLength int) {
-	if prefixLength == g.codes.GetCodeLength() {
-		g.codes.PrefetchForImmediateUse(slots)
-	} else {
-		g.codes.PrefetchPrefixes(slots, prefixLength)
-	}
-}
-
 // rankByWholeCodes replaces the estimates in the beam of a finished layer by distances. It reports whether
 // estimates selected the beam's slots.
 func (w *worker) rankByWholeCodes(l *linker) (isEstimated bool) {

@@ -161,7 +161,11 @@ func expandBeams(group []*traversal, layer int) {
 			slots = t.gatherNeighbors(slots)
 		}
 		for _, t := range group {
-			g.prefetchCodes(t.measuring, t.getPrefixLength())
+			if t.query != nil {
+				g.codes.PrefetchForImmediateUse(t.measuring)
+			} else {
+				g.codes.PrefetchLinkTargets(t.measuring, t.getPrefixLength())
+			}
 		}
 		for _, t := range group {
 			t.measurePending()

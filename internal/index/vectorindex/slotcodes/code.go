@@ -104,8 +104,10 @@ func (e *Encoder) setPoint(point *shortcode.Point, code *Code) {
 // SetCode fills slot. Until RefineSlot, a 4-bit code is relative to the origin, or to a recent dense code's anchor.
 func (e *Encoder) SetCode(slot uint32, code *Code) {
 	t := e.table
-	if !t.IsSlotShort(slot) {
+	if slot >= t.getLinkLimit() {
 		t.int8Codes.SetCode(slot, &code.int8Code)
+	}
+	if !t.IsSlotShort(slot) {
 		return
 	}
 	e.setPoint(&e.point, code)

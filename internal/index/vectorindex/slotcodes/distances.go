@@ -59,46 +59,6 @@ func (t *Table) GetCenterID(query *Query) uint8 {
 	return query.int8Query.GetCenterID()
 }
 
-// slotPartition is the scratch memory of measureByFormat.
-type slotPartition struct {
-	slots     []uint32
-	distances []float32
-}
-
-// measureFunc stores a distance for each of slots.
-type measureFunc func(slots []uint32, distances []float32)
-
-// measureByFormat calls measureShort for the slots with 4-bit codes, and measureInt8 for the others. It passes them
-// copies, so that the arguments of its callers stay on the stack.
-func (t *Table) measureByFormat(
-	p *slotPartition, slots []uint32, distances []float32, measureShort, measureInt8 measureFunc,
-) {
-	limit := t.shortLimit.Load()
-	for _, isShort := range [...]bool{true, false} {
-		p.slots, p.distances = p.slots[:0], p.distances[:0]
-		for _, slot := range slots {
-			if slot < limit == isShort {
-				p.slots, p.distances = append(p.slots, slot), append(p.distances, 0)
-			}
-		}
-		switch {
-		case len(p.slots) == 0:
-			continue
-		case isShort:
-			t.short.Prefetch(p.slots, t.GetCodeLength())
-			measureShort(p.slots, p.distances)
-		default:
-			measureInt8(p.slots, p.distances)
-		}
-		remaining := p.distances
-		for i, slot := range slots {
-			if slot < limit == isShort {
-				distances[i], remaining = remaining[0], remaining[1:]
-			}
-		}
-	}
-}
-
 // ComputeDistances stores the approximate distance from query to each of slots, in the units of vector.ComputeDistance.
 // That of a 4-bit code is a statistical lower bound, so a search ranks no coarse code behind the fine ones.
 func (t *Table) ComputeDistances(query *Query, slots []uint32, distances []float32) {
