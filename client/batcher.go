@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
@@ -92,7 +91,7 @@ func (b *Batcher) Submit(
 	}
 	queued := &queuedOperation{id: operation.GetId(), operation: operation, callback: callback}
 	// The operation counts twice, because a request that waits for a node holds an encoded copy.
-	queued.byteCount = min(2*int64(proto.Size(operation))+queuedOperationOverheadBytes, b.config.MaxPendingBytes)
+	queued.byteCount = min(2*int64(measureOperation(operation))+queuedOperationOverheadBytes, b.config.MaxPendingBytes)
 	if err := b.memory.Acquire(ctx, queued.byteCount); err != nil {
 		return &Error{Code: Unavailable, Message: "operation was not queued: " + err.Error(), cause: err}
 	}

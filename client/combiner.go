@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
@@ -124,7 +123,9 @@ func (c *combiner) mustWait(queue *writeQueue, deadline time.Time) bool {
 }
 
 // sendCombined is remote.sendAttempt, but may share a call with other requests in queue. byteCount is that of its groups.
-func (w *writeCall) sendCombined(ctx context.Context, remote *writeRPC, queue *writeQueue, byteCount int) writeOutcome {
+func (w *writeCall) sendCombined(
+	ctx context.Context, remote *writeRPC, queue *writeQueue, codec *writeCodec, byteCount int,
+) writeOutcome {
 	c, request := &w.client.combiner, remote.request
 	deadline, _ := ctx.Deadline()
 	if queue == nil || remote.target != queue.key.leader || remote.state.FailureCount > 0 ||
@@ -134,7 +135,7 @@ func (w *writeCall) sendCombined(ctx context.Context, remote *writeRPC, queue *w
 	part := &writePart{byteCount: byteCount, startedAt: ctx.Value(callStartKey{}).(time.Time), deadline: deadline}
 	part.IdempotencyKey, part.OperationCount = request.IdempotencyKey, uint32(len(request.Operations))
 	var err error
-	if part.encoded, err = proto.Marshal(&lagboundv1.WriteRequest{Operations: request.Operations}); err != nil {
+	if part.encoded, err = codec.encodeOperations(request.Operations, 0); err != nil {
 		return remote.sendAttempt(ctx)
 	}
 	call := w.addPart(queue, part)

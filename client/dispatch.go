@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -175,7 +176,7 @@ func splitIntoBatches(groups []*idGroup) [][]*idGroup {
 func (w *writeCall) newRPC(ctx context.Context, leader *endpoint) writeRPC {
 	policy := callPolicy{kind: mutationCall, isWrite: true, isLongRunning: w.isBulk()}
 	return writeRPC{
-		client: w.client, callPolicy: policy, method: lagboundv1.LagboundClient.Write, options: w.options,
+		client: w.client, callPolicy: policy, method: lagboundv1.LagboundClient.Write,
 		state: w.client.newRetryState(ctx, policy), target: w.selectResponsive(leader),
 	}
 }
@@ -270,18 +271,15 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 		IdempotencyKey: key, Elastic: w.isElastic, Operations: make([]*lagboundv1.Operation, 0, len(groups)),
 	}
 	remote.request, remote.operations = request, make([]*operationState, 0, len(groups))
-	isPacked, byteCount := w.client.pool.binding.acceptsPackedEmbeddings.Load(), 0
+	codec, byteCount := &writeCodec{CodecV2: protoCodec, isPacked: w.client.pool.binding.acceptsPackedEmbeddings.Load()}, 0
 	for _, group := range groups {
-		byteCount += group.byteCount
+		byteCount, codec.operationBytes = byteCount+group.byteCount, codec.operationBytes+group.encodedBytes
 		for _, state := range group.operations {
-			operation := state.operation
-			if isPacked {
-				operation = packEmbeddings(operation)
-			}
-			request.Operations = append(request.Operations, operation)
+			request.Operations = append(request.Operations, state.operation)
 			remote.operations = append(remote.operations, state)
 		}
 	}
+	remote.options = append(slices.Clip(w.options), grpc.ForceCodecV2(codec))
 	var attempt writeOutcome
 	// Receiving a request only to refuse it takes CPU time from the node's reads.
 	switch target := remote.target; {
@@ -289,7 +287,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 		// The node holds it back before reading it, and its refusals must not shed this client's other writes.
 		attempt = remote.sendAttempt(metadata.AppendToOutgoingContext(ctx, lagboundv1.ElasticHeader, "true"))
 	case target.shedder.Admit(time.Now()):
-		attempt = w.sendCombined(ctx, remote, queue, byteCount)
+		attempt = w.sendCombined(ctx, remote, queue, codec, byteCount)
 		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
 	default:
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)

@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -96,8 +95,9 @@ type operationState struct {
 // idGroup is a sequence of operations on one id, which every attempt sends together.
 type idGroup struct {
 	operations []*operationState
-	byteCount  int
-	stageIndex int
+	// byteCount counts toward maxBatchBytes, and encodedBytes is at least the size in a request.
+	byteCount, encodedBytes int
+	stageIndex              int
 	// previous holds the preceding operations on the id, if they need another request.
 	previous *idGroup
 }
@@ -143,16 +143,19 @@ func (w *writeCall) isBulk() bool { return w.isElastic || w.retrySlots != nil }
 func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup {
 	stages := [][]*idGroup{make([]*idGroup, 0, len(operations))}
 	lastGroups := make(map[string]*idGroup, len(operations))
+	// Most groups have one operation, and take no allocation of their own.
+	groups, firstStates := make([]idGroup, len(operations)), make([]*operationState, len(operations))
 	for index, operation := range operations {
 		state := &w.operations[index]
 		state.index = index
-		byteCount := proto.Size(operation) + operationFramingBytes
-		state.operation, state.failure = operation, checkEncodable(operation, byteCount)
-		byteCount = computeBatchBytes(operation, byteCount)
+		encodedBytes := measureOperation(operation) + operationFramingBytes
+		state.operation, state.failure = operation, checkEncodable(operation, encodedBytes)
+		byteCount := computeBatchBytes(operation, encodedBytes)
 		group := lastGroups[operation.GetId()]
 		if group == nil || state.failure != nil || len(group.operations) == MaxBatchSize ||
 			group.byteCount+byteCount > maxBatchBytes {
-			group = &idGroup{previous: group}
+			groups[index] = idGroup{previous: group, operations: firstStates[index : index : index+1]}
+			group = &groups[index]
 			if group.previous != nil {
 				group.stageIndex = group.previous.stageIndex + 1
 			}
@@ -163,7 +166,7 @@ func (w *writeCall) planStages(operations []*lagboundv1.Operation) [][]*idGroup 
 			lastGroups[operation.GetId()] = group
 		}
 		group.operations = append(group.operations, state)
-		group.byteCount += byteCount
+		group.byteCount, group.encodedBytes = group.byteCount+byteCount, group.encodedBytes+encodedBytes
 	}
 	return stages
 }
