@@ -35,13 +35,13 @@ type (
 // succeeded or finally failed.
 func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
 	var leaders sync.WaitGroup
-	table := w.getTable(routeTTL)
+	table := w.client.router.getShards(routeTTL)
 	if w.retrySlots != nil {
 		var shards sync.WaitGroup
 		defer shards.Wait()
 		groups = w.divertBlockedGroups(ctx, key, table, groups, &shards)
 	}
-	partitions, canCombine, start := partitionByLeader(table, groups), w.canCombine(ctx), time.Now()
+	partitions, canCombine, start := w.partitionByLeader(table, groups), w.canCombine(ctx), time.Now()
 	var queues []*writeQueue
 	defer func() { w.client.combiner.leaveQueues(queues, time.Since(start)) }()
 	for leader, partition := range partitions {
@@ -74,14 +74,6 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 	leaders.Wait()
 }
 
-// getTable returns the routes. retrySlots needs the shards' ranges even with DisableRouting.
-func (w *writeCall) getTable(maxAge time.Duration) routeTable {
-	if w.retrySlots != nil {
-		return w.client.router.getShards(maxAge)
-	}
-	return w.client.router.getTable(maxAge)
-}
-
 // divertBlockedGroups queues the groups of each shard that has no free retry slot as if they had been refused,
 // in goroutines of shards. It returns the others.
 func (w *writeCall) divertBlockedGroups(
@@ -97,11 +89,7 @@ func (w *writeCall) divertBlockedGroups(
 			others = append(others, partition...)
 			continue
 		}
-		for _, group := range partition {
-			for _, state := range group.operations {
-				state.failure = newError(Unavailable, "not sent, because earlier writes to its shard were still being retried")
-			}
-		}
+		setUnsentFailure(partition, "not sent, because earlier writes to its shard were still being retried")
 		w.onAttempt(nil, false)
 		shards.Go(func() {
 			for _, batch := range splitIntoBatches(partition) {
@@ -110,6 +98,16 @@ func (w *writeCall) divertBlockedGroups(
 		})
 	}
 	return others
+}
+
+// setUnsentFailure gives a failure to the operations that have had no attempt.
+func setUnsentFailure(groups []*idGroup, message string) {
+	failure := newError(Unavailable, "%s", message)
+	for _, group := range groups {
+		for _, state := range group.operations {
+			state.failure = cmp.Or(state.failure, failure)
+		}
+	}
 }
 
 // leaderPartition is the groups of a write that go to one endpoint.
@@ -129,13 +127,22 @@ func (p *leaderPartition) getQueueKey(leader *endpoint) queueKey {
 	return key
 }
 
+// findRoute returns the route of group, and sets its gate.
+func (w *writeCall) findRoute(table routeTable, group *idGroup) route {
+	shard := table.findRoute(group.operations[0].operation.GetId())
+	if w.retrySlots == nil {
+		group.gate = shard.gate
+	}
+	return shard
+}
+
 // partitionByLeader assigns each group an endpoint. The nil key means any endpoint.
-func partitionByLeader(table routeTable, groups []*idGroup) map[*endpoint]*leaderPartition {
+func (w *writeCall) partitionByLeader(table routeTable, groups []*idGroup) map[*endpoint]*leaderPartition {
 	partitions := map[*endpoint]*leaderPartition{}
 	var busiest *endpoint
 	maxGroupCount := 0
 	for _, group := range groups {
-		shard := table.findRoute(group.operations[0].operation.GetId())
+		shard := w.findRoute(table, group)
 		if shard.leader != nil && !shard.leader.checkResponsive() {
 			shard.leader = nil
 		}
@@ -200,11 +207,18 @@ func (w *writeCall) sendBatch(
 		for slots, partition := range groupsByShard {
 			shards.Go(func() { w.sendBatch(ctx, key, partition, remote, slots, nil) })
 		}
-		if groupsByShard != nil || !w.attemptInSlots(ctx, key, groups, &remote, shardSlots, queue) {
+		stalled := separateStalledShards(groups)
+		for _, partition := range stalled {
+			shards.Go(func() { w.sendBatch(ctx, key, partition, remote, nil, nil) })
+		}
+		if groupsByShard != nil || stalled != nil || !w.attemptInSlots(ctx, key, groups, &remote, shardSlots, queue) {
 			return nil
 		}
 		if groups, failure = w.removeFinished(groups); failure != nil && failure.Code != Overloaded {
-			table := w.getTable(minRouteAge) // The leader may have changed, so this refreshes the routes.
+			table := w.client.router.getShards(minRouteAge) // The leader may have changed, so this refreshes the routes.
+			for _, group := range groups {
+				w.findRoute(table, group)
+			}
 			if w.retrySlots != nil && shardSlots == nil {
 				groupsByShard = w.retrySlots.partitionByShard(table, groups)
 			}
@@ -239,9 +253,21 @@ func (w *writeCall) removeFinished(groups []*idGroup) (remaining []*idGroup, com
 }
 
 // attemptInSlots calls attemptBatch, or returns false if the call ends before it has the slots that it needs.
+// A wait that a stalled shard ends counts as an attempt.
 func (w *writeCall) attemptInSlots(
 	ctx context.Context, key string, groups []*idGroup, remote *writeRPC, shardSlots chan struct{}, queue *writeQueue,
 ) bool {
+	hasWaited := remote.state.FailureCount > 0 || shardSlots != nil
+	if gate := getCommonGate(groups); gate.isStalled() {
+		release := gate.waitForTurn(ctx)
+		// The call may also end below, and its operations need a failure then.
+		setUnsentFailure(groups, "not sent, because earlier writes to its shard have no answer")
+		if release == nil {
+			return true
+		}
+		defer release()
+		hasWaited, remote.target = true, w.selectResponsive(remote.target)
+	}
 	semaphores := [2]chan struct{}{shardSlots}
 	if remote.state.IsUploadSerial {
 		semaphores[1] = w.client.uploadSlot
@@ -258,7 +284,7 @@ func (w *writeCall) attemptInSlots(
 		}
 		remote.target = w.selectResponsive(remote.target)
 	}
-	if hasWaited := remote.state.FailureCount > 0 || shardSlots != nil; hasWaited && time.Since(w.startedAt) > MaxWriteTimeout {
+	if hasWaited && time.Since(w.startedAt) > MaxWriteTimeout {
 		return false
 	}
 	w.attemptBatch(ctx, key, groups, remote, queue)
@@ -285,14 +311,17 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 	switch target := remote.target; {
 	case w.isElastic:
 		// The node holds it back before reading it, and its refusals must not shed this client's other writes.
+		recordAttempt(groups)
 		attempt = remote.sendAttempt(metadata.AppendToOutgoingContext(ctx, lagboundv1.ElasticHeader, "true"))
 	case target.shedder.Admit(time.Now()):
+		recordAttempt(groups)
 		attempt = w.sendCombined(ctx, remote, queue, codec, byteCount)
 		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
 	default:
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
 		attempt.failure.RetryAfter = admission.ShedRetryDelay
 	}
+	recordAnswers(groups, attempt)
 	remote.request = nil // A Batcher counts the memory of finished operations as free.
 	// An unavailable shard fails only its operations. A node that fails the whole
 	// request, as an isolated one does, would fail the next too.

@@ -100,6 +100,8 @@ type idGroup struct {
 	stageIndex              int
 	// previous holds the preceding operations on the id, if they need another request.
 	previous *idGroup
+	// gate is that of the id's shard. It is nil without routes, and in a Batcher, whose retrySlots take its role.
+	gate *shardGate
 }
 
 // findFailure returns the failure of the group's first unsuccessful operation, or nil.

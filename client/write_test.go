@@ -267,7 +267,7 @@ func TestSmallBatchOverManyLeadersIsOneRequest(t *testing.T) {
 		for i := range idCount {
 			groups = append(groups, &idGroup{operations: []*operationState{{operation: newPut(fmt.Sprint(i), "")}}})
 		}
-		return len(partitionByLeader(table, groups))
+		return len(new(writeCall).partitionByLeader(table, groups))
 	}
 	require.Equal(t, 1, countPartitions(50))
 	require.Equal(t, 60, countPartitions(1000))

@@ -74,6 +74,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 
+	// An application's client has its routes and connections before its peak load. A new one would send the first
+	// requests of a phase to its few configured endpoints. The result does not matter.
+	_, _ = clients.measured.Get(ctx, &lagboundv1.GetRequest{Id: barrierCategory})
 	r.monitor = newMonitor(r)
 	r.beginPhase("start")
 	stopMonitor := r.monitor.startSampling(ctx)
