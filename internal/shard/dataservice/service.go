@@ -66,6 +66,7 @@ type Service struct {
 	verification *semaphore.Weighted
 	listingSizes listingSizes
 	audits       auditBudget
+	cacheMisses  cacheMissTracker
 }
 
 // New returns a service that refuses all data requests until Start.

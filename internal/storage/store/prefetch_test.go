@@ -84,6 +84,15 @@ func TestSlowReadPrefetchesTheRest(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, getEmbedding(key), embedding)
 		}
+		require.True(t, view.HasMissedCache())
+		return nil
+	}))
+	require.Zero(t, countMisses(func(view *View) error {
+		require.NoError(t, view.Preload(append(keys[:keyCount:keyCount], record.NewKey("absent")), record.PartID.IsEmbedding))
+		for _, key := range keys {
+			_, err := view.GetEmbedding(key)
+			require.NoError(t, err)
+		}
 		return nil
 	}))
 	require.LessOrEqual(t, countMisses(func(view *View) error {

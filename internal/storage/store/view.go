@@ -28,6 +28,7 @@ type View struct {
 	values                 partValues
 	entries                []keydir.Entry
 	pending                pendingReads
+	hasMissedCache         bool
 }
 
 // NewView returns a view of all commits so far. The caller must close it.
