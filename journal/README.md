@@ -135,6 +135,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Runs on 60 and 200 machines](large-runs.md)
 - [60 and 200 nodes as processes of one machine](many-processes.md)
 - [The whole job on 60 machines](sixty-machines.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [One node with its share of the whole job](full-node.md)
 
 ## Interfaces

@@ -666,3 +666,4 @@
 - [H701: a node that must replay large batches does not become ready on an ext4 that root has filled](H701-replay-waits-on-root-filled-disk.md)
 - [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
 - [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
+- [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)

@@ -175,6 +175,19 @@ func TestCPUPerChangeExcludesEarlierPhases(t *testing.T) {
 	require.InDelta(t, 100, report.Run.WrittenBytesPerChange, 1e-6)
 }
 
+func TestEmptyLoadDoesNotWaitForEarlierWork(t *testing.T) {
+	cluster := startFakeCluster(t, noDefect)
+	cluster.mutex.Lock()
+	cluster.tombstoneCount = 7
+	cluster.mutex.Unlock()
+	config := newTestConfig(t, cluster)
+	config.RecordCount, config.RecallQueryCount, config.Traffic.Duration = 0, 0, 0
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, report.Load.RemainingTombstoneCount)
+	require.Less(t, report.Load.SettleSeconds, config.SettleTimeout.Seconds())
+}
+
 func TestRecallUnderLoadDetectsSkippedNeighbors(t *testing.T) {
 	testtier.RequireIntegration(t)
 	config := newTestConfig(t, startFakeCluster(t, skipsNearest))

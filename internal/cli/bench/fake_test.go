@@ -51,6 +51,8 @@ type fakeCluster struct {
 	results      map[string]*lagboundv1.OperationResult
 	lastVersion  uint64
 	requestCount int
+	// tombstoneCount never falls.
+	tombstoneCount uint64
 }
 
 func startFakeCluster(t *testing.T, defect defect) *fakeCluster {
@@ -233,6 +235,7 @@ func (f *fakeCluster) Status(context.Context, *lagboundv1.StatusRequest) (*lagbo
 	}
 	return &lagboundv1.StatusResponse{
 		RecordCount: uint64(len(f.records)), Nodes: []*lagboundv1.NodeStatus{node}, LagBoundMs: 100,
+		TombstoneCount: f.tombstoneCount,
 		Schema: &lagboundv1.Schema{Dimensions: 8, Metric: "cosine", Fields: record.DefaultFieldTypes},
 	}, nil
 }

@@ -75,7 +75,7 @@ func (r *runner) waitUntilSearchable(ctx context.Context) error {
 }
 
 // finishWrites summarizes the requests, waits until tombstones are reclaimed, and
-// divides the CPU time since the start of the phase by its changes.
+// divides the CPU time since the start of the phase by its changes. A phase without changes waits for nothing.
 func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePhase) (err error) {
 	phase.RequestSummary, err = r.summarizeRequests(ctx, m.recorder)
 	if err != nil {
@@ -90,8 +90,8 @@ func (r *runner) finishWrites(ctx context.Context, m measurement, phase *WritePh
 		}
 		// A replica that still lacks a change of the phase lags by more than the time since its end.
 		hasBacklog := int64(sample.MaxIndexLagMs) > sampleStart.Sub(start).Milliseconds()
-		if !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0 ||
-			time.Since(start) > r.config.SettleTimeout {
+		isSettled := !hasBacklog && sample.TombstoneCount == 0 && sample.RecoveringReplicaCount == 0
+		if isSettled || phase.ChangeCount+phase.PurgedCount == 0 || time.Since(start) > r.config.SettleTimeout {
 			phase.SettleSeconds, phase.RemainingTombstoneCount = time.Since(start).Seconds(), sample.TombstoneCount
 			phase.CPUSeconds = sample.CPUSeconds - m.sample.CPUSeconds
 			phase.WrittenBytes = sample.WrittenBytes - m.sample.WrittenBytes
