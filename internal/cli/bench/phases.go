@@ -128,6 +128,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 
 // runTraffic runs the foreground load with its burst, purges and faults.
 func (r *runner) runTraffic(ctx context.Context) error {
+	limitGarbage()
 	if err := r.waitForStartTime(ctx); err != nil {
 		return err
 	}
