@@ -2,29 +2,23 @@ package routing
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const (
-	// Once half of a fan-out's calls have returned, the others get a multiple of that time in all, and at
-	// least minStragglerDelay, before they are hedged. Equal calls thus set the delay, whatever the query
-	// costs and the load is. The multiple grows as the longest of n exponential delays does, with ln n.
-	minStragglerFactor = 2
-	minStragglerDelay  = 5 * time.Millisecond
-)
+// unconfirmedDurationFactor allows for an expected duration that no concurrent call confirms.
+const unconfirmedDurationFactor = 2
 
-// fanOut is concurrent calls to several nodes. One goroutine with one timer starts them and takes
+// fanOut is concurrent calls to nodes. One goroutine with one timer starts them and takes
 // their responses. Only a call that is local, slow or unsuccessful gets a goroutine of its own.
 type fanOut[T any] struct {
 	*Gather[T]
+	history
 	assignments []Assignment
-	excluded    []transport.NodeID
 	start       time.Time
+	pacer       *hedgePacer
 	// pending has an element for each assignment, which is nil once it is finished or delegated.
 	pending []pendingReply[T]
 	// completed receives the index of each call that has returned.
@@ -35,39 +29,54 @@ type fanOut[T any] struct {
 	result outcome[T]
 }
 
-// runFanOut is callNodes for several assignments.
-func (g *Gather[T]) runFanOut(
-	ctx context.Context, assignments []Assignment, excluded []transport.NodeID, cause *apierror.Error,
-) outcome[T] {
+// runFanOut is callNodes for anything but one local call.
+func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, earlier history) outcome[T] {
 	f := &fanOut[T]{
-		Gather: g, assignments: assignments, excluded: excluded, start: time.Now(),
+		Gather: g, history: earlier, assignments: assignments, start: time.Now(),
 		pending: make([]pendingReply[T], len(assignments)), completed: make(chan int, len(assignments)),
 		result: outcome[T]{parts: make([]Part[T], 0, len(assignments))},
 	}
-	callCount := 0
+	callCount, method := 0, ""
 	for i, assignment := range assignments {
-		if call, result := g.prepareCall(assignment, cause); call == nil {
+		if call, result := g.prepareCall(assignment, earlier.cause); call == nil {
 			f.result.merge(result)
 		} else {
-			f.pending[i] = f.startCall(ctx, i, call)
+			f.pending[i], method = f.startCall(ctx, i, call), call.getMethodName()
 			callCount++
 		}
 	}
 	transport.EndBatchStep(ctx)
+	if callCount == 0 {
+		return f.result
+	}
+	if f.pacer = g.Router.getPacer(method); earlier.cause == nil {
+		f.pacer.recordCall(int64(callCount) * g.Router.creditPerCall.Load())
+	}
+	// Small reads all cost about the same, unlike scans.
+	if f.expectedDuration == 0 && callCount <= 2 && method == ReadMethod.name && g.HedgeBytes <= maxSmallResponseBytes {
+		f.expectedDuration = unconfirmedDurationFactor * f.pacer.getTypicalDuration()
+	}
 	f.takeResponses(ctx, callCount)
 	for i, slow := range f.pending {
 		if slow != nil {
-			f.delegate(func() outcome[T] { return g.waitWithHedge(ctx, assignments[i], excluded, f.start, 0, slow.wait) })
+			f.delegate(func() outcome[T] { return f.finishLateCall(ctx, f.getCall(i), slow) })
 		}
 	}
 	f.delegated.Wait()
 	return f.result
 }
 
+func (f *fanOut[T]) getCall(index int) sentCall {
+	return sentCall{f.assignments[index], f.history, f.start, f.pacer}
+}
+
 func (f *fanOut[T]) startCall(ctx context.Context, index int, call Call[T]) pendingReply[T] {
 	router, node := f.Router, f.assignments[index].Node
-	if node != router.self && call.tryStart(ctx, router.transport, node, transport.Completion{Queue: f.completed, Tag: index}) {
-		return call
+	if node != router.self {
+		if call.tryStart(ctx, router.transport, node, transport.Completion{Queue: f.completed, Tag: index}) {
+			return call
+		}
+		ctx = context.WithoutCancel(ctx) // As for a started call, only its wait cancels it.
 	}
 	callContext, cancel := context.WithCancel(ctx)
 	running := &goroutineCall[T]{cancel: cancel, result: make(chan reply[T], 1)}
@@ -79,41 +88,63 @@ func (f *fanOut[T]) startCall(ctx context.Context, index int, call Call[T]) pend
 }
 
 // takeResponses returns once all calls have returned, the others are due for a hedge, or ctx has ended.
+// The time that half of the calls took is expected of the others, whatever the query costs and the load is.
 func (f *fanOut[T]) takeResponses(ctx context.Context, callCount int) {
-	timer := time.NewTimer(hedgeDelay)
+	timer := time.NewTimer(f.pacer.getDelay(f.expectedDuration) - time.Since(f.start))
 	defer timer.Stop()
-	for count := range callCount {
-		if count == callCount/2+1 {
-			elapsed := time.Since(f.start)
-			delay := time.Duration(float64(elapsed) * max(minStragglerFactor, math.Log(float64(callCount))))
-			timer.Reset(min(max(delay, minStragglerDelay), hedgeDelay) - elapsed)
+	for servedCount, remainingCount := 0, callCount; remainingCount > 0; remainingCount-- {
+		index, hasResponse := f.waitForResponse(ctx, timer)
+		if !hasResponse {
+			return
 		}
-		// A response that has arrived takes precedence, or a busy coordinator would hedge it.
-		if len(f.completed) > 0 {
-			f.takeResponse(ctx, <-f.completed)
+		if !f.takeResponse(ctx, index) {
 			continue
 		}
-		select {
-		case index := <-f.completed:
-			f.takeResponse(ctx, index)
-		case <-timer.C:
-			return
-		case <-ctx.Done():
-			return
+		if servedCount++; servedCount == (callCount+1)/2 {
+			elapsed := time.Since(f.start)
+			f.expectedDuration = max(elapsed, minExpectedDuration)
+			if f.assignments[index].Node == f.Router.self { // That call had no round trip.
+				f.expectedDuration = max(elapsed, f.pacer.getTypicalDuration())
+			}
+			timer.Reset(f.pacer.getDelay(f.expectedDuration) - elapsed)
 		}
 	}
 }
 
-func (f *fanOut[T]) takeResponse(ctx context.Context, index int) {
-	assignment, received := f.assignments[index], f.pending[index].wait(ctx)
-	f.pending[index] = nil
-	f.recordReply(assignment.Node, f.start, received)
-	if !received.isComplete() {
-		failed := received
-		f.delegate(func() outcome[T] { return f.handleIncomplete(ctx, assignment, failed, f.excluded) })
-		return
+func (f *fanOut[T]) waitForResponse(ctx context.Context, timer *time.Timer) (index int, hasResponse bool) {
+	// A response that has arrived takes precedence, or a busy coordinator would hedge it.
+	if len(f.completed) > 0 {
+		return <-f.completed, true
 	}
-	f.addOutcome(outcome[T]{parts: []Part[T]{{assignment, received.response}}})
+	select {
+	case index := <-f.completed:
+		return index, true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return 0, false
+}
+
+func (f *fanOut[T]) takeResponse(ctx context.Context, index int) (isServed bool) {
+	call := f.getCall(index)
+	received := f.recordReply(ctx, call, f.pending[index].wait(ctx))
+	f.pending[index] = nil
+	if !received.isComplete() {
+		failedCall, failed := call, received
+		f.delegate(func() outcome[T] { return f.handleIncomplete(ctx, failedCall, failed) })
+		return false
+	}
+	f.addOutcome(outcome[T]{parts: []Part[T]{{call.Assignment, received.response}}})
+	return true
+}
+
+func (f *fanOut[T]) finishLateCall(ctx context.Context, call sentCall, pending pendingReply[T]) outcome[T] {
+	return f.waitWithHedge(ctx, call, func(ctx context.Context) reply[T] {
+		if call.Node == f.Router.self {
+			return f.recordReply(ctx, call, pending.wait(ctx))
+		}
+		return f.waitForLateCall(ctx, call, pending)
+	})
 }
 
 // delegate finishes an assignment on another goroutine.

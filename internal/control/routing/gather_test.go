@@ -44,7 +44,7 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 		start := time.Now()
 		parts, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
 		require.Empty(t, failures)
-		require.Equal(t, (minStragglerFactor+1)*callDuration, time.Since(start))
+		require.Equal(t, time.Duration((minDelayFactor+1)*float64(callDuration)), time.Since(start))
 		var served []record.Range
 		for _, part := range parts {
 			served = append(served, part.Ranges...)
@@ -61,7 +61,7 @@ func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			router := newTestRouter(t, newRingState(3))
 			if !test.hasBudget {
-				router.earlyHedges.debt.Store(2 * maxHedgeCount * callsPerHedge)
+				router.getPacer(CountMethod.name).debt.Store(maxDoublingCount * hedgesPerDoubling * debtPerHedge)
 			}
 			gather := Gather[bool]{
 				Router: router, AwaitsIndex: test.awaitsIndex, CallTimeout: time.Second,

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,21 @@ type nodeHealth struct {
 	// latency is a moving average of read calls in nanoseconds. Concurrent updates
 	// may overwrite each other, which only drops a sample.
 	latency atomic.Int64
+	// lateSince is the start of a call that is due for a hedge and has not returned, or nil.
+	lateSince atomic.Pointer[time.Time]
+}
+
+// drawRank returns a random number. Of several nodes, each has the lowest with a probability proportional to the
+// inverse square of its latency. A query waits for the slowest of its nodes, so a slow one should get few, but enough
+// to show when it has recovered. A node with a late call needs none for that. The chance keeps the coordinators
+// from all choosing the same node.
+func (h *nodeHealth) drawRank() float64 {
+	const lateCallWeight = 16
+	latency := float64(h.latency.Load() + int64(latencyFloor))
+	if start := h.lateSince.Load(); start != nil {
+		latency += lateCallWeight * float64(time.Since(*start))
+	}
+	return rand.ExpFloat64() * latency * latency
 }
 
 func (h *nodeHealth) advanceRefreshInterval() time.Duration {
