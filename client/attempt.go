@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,8 @@ import (
 const (
 	// hedgeDelay is how long an attempt runs before another endpoint gets the same request.
 	hedgeDelay = 750 * time.Millisecond
-	// readProbeDelay is how long a read runs before its endpoint is probed, and the
-	// least time that the probe gets before the read is hedged.
+	// readProbeDelay is the longest that a read runs before its endpoint is probed, and the
+	// time that the probe then gets before the read is hedged.
 	readProbeDelay = 50 * time.Millisecond
 	// hedgeInterval separates a failed hedge from the next.
 	hedgeInterval = 100 * time.Millisecond
@@ -61,6 +62,8 @@ type rpc[Request, Response any] struct {
 
 	state        retry.State
 	firstFailure int64
+	// lastUnavailable is the latest failure with that code of an earlier attempt, or nil.
+	lastUnavailable *Error
 	// target receives the next attempt. In the hedges of an attempt at hedged, it is nil if no other is healthy.
 	target, hedged *endpoint
 }
@@ -99,6 +102,14 @@ func (o outcome[Response]) getOperationFailure(index int) *Error {
 
 // send makes one gRPC call and updates the health of target.
 func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
+	// Reads that wait for an unavailable shard must leave slots to those of the other shards.
+	if r.kind == readCall && (r.hedged != nil || r.lastUnavailable != nil) {
+		defer target.repeatedReadCount.Add(-1)
+		if limit := cap(target.readSlots) / 2; int(target.repeatedReadCount.Add(1)) > limit {
+			return outcome[Response]{failure: cmp.Or(r.lastUnavailable, newError(Unavailable,
+				"endpoint %s has %d repeated reads of this client in progress, which is the limit", target.address, limit))}
+		}
+	}
 	connection := target.startCall(r.kind)
 	if connection == nil {
 		failure := newError(Overloaded, "endpoint %s has %d reads of this client in progress, which is the limit",
@@ -170,6 +181,10 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Resp
 func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Response] {
 	config, isShortRead := &r.client.config, r.kind == readCall && !r.isLongRunning
 	if isHedged := (isShortRead || r.isWrite) && !config.DisableRetries || isShortRead && config.HedgeReads; !isHedged {
+		if r.pacer != nil {
+			target, delay := r.target, r.getLateDelay()
+			defer time.AfterFunc(delay, func() { target.markLate(r.pacer, delay) }).Stop()
+		}
 		return r.sendMonitored(ctx)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -179,12 +194,14 @@ func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Respon
 	start := time.Now()
 	hedged := make(chan outcome[Response], 1)
 	// A write usually waits for its leader whichever node receives it.
-	delay := readProbeDelay
+	delay := r.getLateDelay()
 	if r.isWrite {
 		delay = hedgeDelay
 	}
 	timer := time.AfterFunc(delay, func() {
-		r.target.waitWhileResponsive(ctx, hedgeDelay-delay)
+		if !r.isWrite {
+			r.waitForReadHedge(ctx, delay)
+		}
 		result := r.sendHedges(ctx, hedgingCtx)
 		if result.failure == nil || !result.failure.IsRetryable() {
 			cancel(errHedgeWon)
@@ -206,7 +223,11 @@ func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Respon
 	}
 	hedge := <-hedged
 	if !isRefused && result.failure != nil && errors.Is(context.Cause(ctx), errHedgeWon) {
-		r.target.markDown()
+		if time.Since(start) >= 2*readProbeDelay {
+			r.target.markDown()
+		} else {
+			r.target.markDownUnlessResponsive()
+		}
 		r.recordCopy(result)
 		return hedge
 	}
@@ -221,7 +242,7 @@ func (r *rpc[Request, Response]) sendHedges(ctx, hedgingCtx context.Context) out
 		return final
 	}
 	hedges := *r
-	hedges.state, hedges.hedged, hedges.target = initialHedgeState, r.target, r.client.pool.findHealthy(r.kind, r.target)
+	hedges.state, hedges.hedged, hedges.target = initialHedgeState, r.target, r.findHedgeTarget(r.target)
 	hedges.runAttempts(hedgingCtx, func() (failure *Error) {
 		if hedges.target == nil {
 			return final.failure
@@ -234,6 +255,14 @@ func (r *rpc[Request, Response]) sendHedges(ctx, hedgingCtx context.Context) out
 		return failure
 	})
 	return final
+}
+
+// findHedgeTarget returns a healthy endpoint other than slow, or nil.
+func (r *rpc[Request, Response]) findHedgeTarget(slow *endpoint) *endpoint {
+	if r.pacer != nil {
+		return r.client.findOtherCoordinator(slow)
+	}
+	return r.client.pool.findHealthy(r.kind, slow)
 }
 
 // recordCopy marks the operations that a hedge, or an attempt that a hedge has overtaken, may have applied.

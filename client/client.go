@@ -76,6 +76,7 @@ type Client struct {
 	pool     *endpointPool
 	router   *router
 	combiner combiner
+	pacers   *readPacers
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}
@@ -97,7 +98,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, pool: pool, uploadSlot: make(chan struct{}, 1)}
+	client := &Client{config: config, pool: pool, pacers: newReadPacers(), uploadSlot: make(chan struct{}, 1)}
 	client.router = &router{client: client}
 	client.combiner.queues = map[queueKey]*writeQueue{}
 	return client, nil

@@ -121,13 +121,13 @@ func TestWaitBeforeHedgeEndsOnlyForSilentEndpoint(t *testing.T) {
 	target.lastResponse.Store(math.MaxInt64)
 	proxy.isPaused.Store(true)
 	start := time.Now()
-	target.waitWhileResponsive(t.Context(), 4*readProbeDelay)
+	target.waitWhileResponsive(t.Context(), 4*readProbeDelay, readProbeDelay)
 	require.GreaterOrEqual(t, time.Since(start), 4*readProbeDelay)
 
 	target.lastResponse.Store(0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	target.waitWhileResponsive(ctx, time.Hour)
+	target.waitWhileResponsive(ctx, time.Hour, readProbeDelay)
 	require.NoError(t, ctx.Err())
 }
 

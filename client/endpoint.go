@@ -37,6 +37,9 @@ type endpoint struct {
 	connection, readConnection *grpc.ClientConn
 	// readSlots has an element for each read in progress.
 	readSlots chan struct{}
+	// repeatedReadCount counts those that are hedges, or follow an Unavailable response.
+	repeatedReadCount atomic.Int32
+	stalls            stallRecord
 	// shedder keeps most of the writes that the node would refuse off the network.
 	shedder       admission.Shedder
 	clockReadings callstart.Readings
@@ -148,14 +151,17 @@ func (e *endpoint) startProbe() {
 }
 
 // waitWhileResponsive returns after timeout, or earlier if ctx ends, e is down or
-// e responds to nothing, a probe included, for readProbeDelay and two round trips.
-func (e *endpoint) waitWhileResponsive(ctx context.Context, timeout time.Duration) {
+// e responds to nothing, a probe included, for margin and two round trips. margin doubles up to readProbeDelay.
+func (e *endpoint) waitWhileResponsive(ctx context.Context, timeout, margin time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil && !e.isDown.Load() {
+	if e.minProbeDuration.Load() == 0 {
+		margin = readProbeDelay
+	}
+	for ; ctx.Err() == nil && !e.isDown.Load(); margin = min(2*margin, readProbeDelay) {
 		start := readClock()
 		e.startProbe()
-		concurrent.Sleep(ctx, readProbeDelay+2*time.Duration(e.minProbeDuration.Load()))
+		concurrent.Sleep(ctx, margin+2*time.Duration(e.minProbeDuration.Load()))
 		if e.lastResponse.Load() < start {
 			return
 		}

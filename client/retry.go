@@ -12,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/hedging"
 	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
@@ -59,7 +60,7 @@ func (r *rpc[Request, Response]) runAttempts(ctx context.Context, attempt func()
 		case !action.ShouldRetry || pool.isClosed.Load() || !concurrent.Sleep(ctx, action.Delay):
 			return
 		case r.hedged != nil:
-			r.target = pool.findHealthy(r.kind, r.hedged)
+			r.target = r.findHedgeTarget(r.hedged)
 		case !action.KeepsEndpoint:
 			r.target = r.client.routeAttempt(r.callPolicy, r.target)
 		}
@@ -83,10 +84,25 @@ type callPolicy struct {
 	isWrite bool
 	// findEndpoint, unless it is nil or returns nil, selects the endpoint of the first attempt.
 	findEndpoint func(*router) *endpoint
+	// pacer is the result of readPacers.findPacer. Calls that have one avoid endpoints that stall.
+	pacer *hedging.Pacer
 }
 
-// routeAttempt returns the endpoint that policy prefers, or else the pool's choice.
+// routeAttempt returns the endpoint of the attempt after the one at previous, which may be nil.
 func (c *Client) routeAttempt(policy callPolicy, previous *endpoint) *endpoint {
+	if policy.pacer == nil {
+		return c.findPreferredEndpoint(policy, previous)
+	}
+	if previous != nil {
+		if other := c.findOtherCoordinator(previous); other != nil {
+			return other
+		}
+	}
+	return c.avoidStalls(c.findPreferredEndpoint(policy, previous))
+}
+
+// findPreferredEndpoint returns the endpoint that policy prefers, or else the pool's choice.
+func (c *Client) findPreferredEndpoint(policy callPolicy, previous *endpoint) *endpoint {
 	if policy.findEndpoint != nil && previous == nil {
 		if preferred := policy.findEndpoint(c.router); preferred != nil && preferred.hasRoom(policy.kind) {
 			return preferred
@@ -122,13 +138,21 @@ func callEndpoints[Request, Response any](
 	if policy.kind == mutationCall {
 		ctx = addIdempotencyKey(ctx)
 	}
+	policy.pacer = c.pacers.findPacer(request)
 	remote := rpc[Request, Response]{
 		client: c, callPolicy: policy, method: method, request: request,
 		state: c.newRetryState(ctx, policy), target: c.routeAttempt(policy, nil),
 	}
 	var last outcome[Response]
 	remote.runAttempts(ctx, func() *Error {
+		start := time.Now()
 		result := remote.sendAttempt(ctx)
+		if policy.pacer != nil && ctx.Err() == nil {
+			remote.recordRead(start, result.failure)
+		}
+		if result.failure != nil && result.failure.Code == Unavailable {
+			remote.lastUnavailable = result.failure
+		}
 		last = outcome[Response]{result.response, selectFailure(ctx, last.failure, result.failure)}
 		return result.failure
 	})

@@ -12,6 +12,9 @@ func (c *Coordinator) WatchSlowNodes(listSlowNodes func() map[transport.NodeID]s
 	c.router.WatchSlowNodes(listSlowNodes)
 }
 
+// SetProcessorUse takes the busy share of the node's processors, which limits its hedges.
+func (c *Coordinator) SetProcessorUse(use float64) { c.router.SetProcessorUse(use) }
+
 // CheckIsolation returns an error while the node refuses all requests, because it hears from no peer that could serve them.
 func (c *Coordinator) CheckIsolation() error { return c.router.CheckIsolation() }
 

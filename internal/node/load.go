@@ -64,5 +64,6 @@ func (n *node) takeLoadSample() loadSample {
 func (n *node) measureLoad(ctx context.Context) {
 	for meter := (loadMeter{previous: n.takeLoadSample()}); concurrent.Sleep(ctx, loadInterval); {
 		n.load.Store(meter.addSample(n.takeLoadSample(), runtime.GOMAXPROCS(0)))
+		n.coordinator.Load().SetProcessorUse(float64(n.load.Load().ProcessorUse))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/hedging"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
@@ -18,7 +19,7 @@ type fanOut[T any] struct {
 	history
 	assignments []Assignment
 	start       time.Time
-	pacer       *hedgePacer
+	pacer       *hedging.Pacer
 	// pending has an element for each assignment, which is nil once it is finished or delegated.
 	pending []pendingReply[T]
 	// completed receives the index of each call that has returned.
@@ -50,11 +51,11 @@ func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, ear
 		return f.result
 	}
 	if f.pacer = g.Router.getPacer(method); earlier.cause == nil {
-		f.pacer.recordCall(int64(callCount) * g.Router.creditPerCall.Load())
+		f.pacer.RecordCalls(callCount, g.Router.getHedgeShare())
 	}
 	// Small reads all cost about the same, unlike scans.
 	if f.expectedDuration == 0 && callCount <= 2 && method == ReadMethod.name && g.HedgeBytes <= maxSmallResponseBytes {
-		f.expectedDuration = unconfirmedDurationFactor * f.pacer.getTypicalDuration()
+		f.expectedDuration = unconfirmedDurationFactor * f.pacer.GetTypicalDuration()
 	}
 	f.takeResponses(ctx, callCount)
 	for i, slow := range f.pending {
@@ -90,7 +91,7 @@ func (f *fanOut[T]) startCall(ctx context.Context, index int, call Call[T]) pend
 // takeResponses returns once all calls have returned, the others are due for a hedge, or ctx has ended.
 // The time that half of the calls took is expected of the others, whatever the query costs and the load is.
 func (f *fanOut[T]) takeResponses(ctx context.Context, callCount int) {
-	timer := time.NewTimer(f.pacer.getDelay(f.expectedDuration) - time.Since(f.start))
+	timer := time.NewTimer(getHedgeDelay(f.pacer, f.expectedDuration) - time.Since(f.start))
 	defer timer.Stop()
 	for servedCount, remainingCount := 0, callCount; remainingCount > 0; remainingCount-- {
 		index, hasResponse := f.waitForResponse(ctx, timer)
@@ -102,11 +103,11 @@ func (f *fanOut[T]) takeResponses(ctx context.Context, callCount int) {
 		}
 		if servedCount++; servedCount == (callCount+1)/2 {
 			elapsed := time.Since(f.start)
-			f.expectedDuration = max(elapsed, minExpectedDuration)
+			f.expectedDuration = max(elapsed, hedging.MinDuration)
 			if f.assignments[index].Node == f.Router.self { // That call had no round trip.
-				f.expectedDuration = max(elapsed, f.pacer.getTypicalDuration())
+				f.expectedDuration = max(elapsed, f.pacer.GetTypicalDuration())
 			}
-			timer.Reset(f.pacer.getDelay(f.expectedDuration) - elapsed)
+			timer.Reset(getHedgeDelay(f.pacer, f.expectedDuration) - elapsed)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/hedging"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -44,7 +45,7 @@ func TestStragglerIsHedgedWithoutBecomingASuspect(t *testing.T) {
 		start := time.Now()
 		parts, failures := gather.Run(t.Context(), router.Assign([]record.Range{record.FullRange}))
 		require.Empty(t, failures)
-		require.Equal(t, time.Duration((minDelayFactor+1)*float64(callDuration)), time.Since(start))
+		require.Equal(t, time.Duration((hedging.MinDelayFactor+1)*float64(callDuration)), time.Since(start))
 		var served []record.Range
 		for _, part := range parts {
 			served = append(served, part.Ranges...)
@@ -60,11 +61,11 @@ func TestCallThatAwaitsAnIndexIsHedgedEarlyWithinTheBudget(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			router := newTestRouter(t, newRingState(3))
-			if !test.hasBudget {
-				router.getPacer(CountMethod.name).debt.Store(maxDoublingCount * hedgesPerDoubling * debtPerHedge)
+			for i := 0; i < 1000 && !test.hasBudget; i++ {
+				router.getPacer(CountMethod.name).RecordHedge()
 			}
 			gather := Gather[bool]{
-				Router: router, AwaitsIndex: test.awaitsIndex, CallTimeout: time.Second,
+				Router: router, AwaitsIndex: test.awaitsIndex, CallTimeout: 2 * maxHedgeDelay,
 				NewCall: newFakeCalls(func(ctx context.Context, client peerpb.DataClient) {
 					// The local node holds this call, and answers others.
 					for client == router.local && concurrent.Sleep(ctx, time.Millisecond) {

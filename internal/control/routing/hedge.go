@@ -9,6 +9,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/base/hedging"
 )
 
 const (
@@ -32,7 +33,7 @@ type sentCall struct {
 	Assignment
 	history
 	start time.Time
-	pacer *hedgePacer
+	pacer *hedging.Pacer
 }
 
 // waitWithHedge finishes a call on the calling goroutine. Its hedge costs a goroutine only once it is due.
@@ -40,14 +41,18 @@ type sentCall struct {
 func (g *Gather[T]) waitWithHedge(ctx context.Context, call sentCall, wait func(context.Context) reply[T]) outcome[T] {
 	callContext, cancel := context.WithCancelCause(ctx)
 	var hedged atomic.Pointer[outcome[T]]
-	timer := time.AfterFunc(call.getRemainingDelay(), func() {
+	hedge := func() {
 		if result := g.runHedge(callContext, call); callContext.Err() == nil {
 			hedged.Store(&result)
 			cancel(errHedgeWon)
 		}
-	})
+	}
+	if delay := call.getRemainingDelay(); delay > 0 {
+		defer time.AfterFunc(delay, hedge).Stop()
+	} else if ctx.Err() == nil {
+		g.Router.callers.Go(hedge)
+	}
 	received := wait(callContext)
-	timer.Stop()
 	cancel(nil)
 	if received.isComplete() {
 		return outcome[T]{parts: []Part[T]{{call.Assignment, received.response}}}
@@ -60,7 +65,7 @@ func (g *Gather[T]) waitWithHedge(ctx context.Context, call sentCall, wait func(
 }
 
 func (c *sentCall) getRemainingDelay() time.Duration {
-	return c.pacer.getDelay(c.expectedDuration) - time.Since(c.start)
+	return getHedgeDelay(c.pacer, c.expectedDuration) - time.Since(c.start)
 }
 
 // markSuspectIfSilent takes a call that has lost to its hedge. A node that answers
@@ -120,7 +125,7 @@ func (g *Gather[T]) runHedge(ctx context.Context, slow sentCall) outcome[T] {
 	if ctx.Err() != nil {
 		return newFailedOutcome[T](slow.Ranges, next.cause)
 	}
-	slow.pacer.recordHedge()
+	slow.pacer.RecordHedge()
 	if g.Budget != nil {
 		for g.Budget.TryReserve(g.HedgeBytes) != nil {
 			if !concurrent.Sleep(ctx, silenceInterval) {
