@@ -40,6 +40,16 @@ var termCases = []termCase{
 		map[string]string{"東京": "ae", "ナイキ": "cd", "airmax": "c", "屋": "b"}},
 	{"emoji", []string{"🔥Supreme🔥hoodie", "Supreme❤️ cap", "Plain hoodie"},
 		map[string]string{"supreme": "ab", "hoodie": "ac", "🦄": "", "!!!": "", "": ""}},
+	{"long queries", []string{joinNumberedWords(32), joinNumberedWords(33), joinNumberedWords(200)},
+		map[string]string{joinNumberedWords(32): "abc", joinNumberedWords(33): "bc", joinNumberedWords(200): "c"}},
+}
+
+func joinNumberedWords(count int) string {
+	words := make([]string, count)
+	for i := range words {
+		words[i] = fmt.Sprint("w", i)
+	}
+	return strings.Join(words, " ")
 }
 
 // putTitles writes records in category. Their ids are its name, a slash and a letter.
@@ -245,8 +255,8 @@ func checkTextRefusals(c *searchCluster) {
 	require.Contains(c.t, response, "more than 262144 bytes")
 	cursor := c.search(object{"text": "jacket", "k": 1}).NextCursor
 	c.requireRefusal("/v1/search", object{"text": "blue", "cursor": cursor}, "belongs to another")
-	// The 33rd term is ignored.
-	requireLetters(c.t, "f", c.searchCategory("codes", strings.Repeat("75192 ", 32)+"unicycle", nil), "33 terms")
+	// The 33rd term counts.
+	requireLetters(c.t, "", c.searchCategory("codes", strings.Repeat("75192 ", 32)+"unicycle", nil), "33 terms")
 	requireLetters(c.t, "fg", c.searchCategory("codes", `-lego "(* \`, nil), "operators")
 }
 

@@ -189,9 +189,12 @@ func TestTextIndexOfThePreviousReleaseIsRebuiltAfterTheFinalization(t *testing.T
 		requireAnswers()
 	}
 	require.False(t, c.findsListedSize())
+	longQuery := object{"text": object{"query": strings.Repeat("sandals ", 32) + "shoes", "match": "all"}}
+	require.True(t, c.search(longQuery).IncompleteTerms)
 	c.requireSuccess("finalize-upgrade")
 	c.waitUntil("the index is rebuilt", func() bool { requireAnswers(); return c.findsListedSize() })
 	requireAnswers()
+	require.Empty(t, c.search(longQuery).Records)
 	c.requireConsistent()
 }
 

@@ -2492,7 +2492,7 @@ func (x *Condition) GetName() string {
 // TextQuery looks in all text fields together.
 type TextQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,024 bytes, without operators. Terms after the 32nd are ignored, and a query without terms matches nothing.
+	// At most 1,024 bytes, without operators. A query without terms matches nothing.
 	Query string    `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	Match TextMatch `protobuf:"varint,2,opt,name=match,proto3,enum=lagbound.v1.TextMatch" json:"match,omitempty"`
 	// Whether a term may also match terms at one or two edits. Defaults to true.

@@ -24,6 +24,9 @@ var (
 	// RepeatedSynonyms counts a synonym of a phrase once, also if several phrases or groups supply it.
 	RepeatedSynonyms = Feature{"a phrase that has more than 32 synonyms if repeated ones count", Current}
 
+	// LongTextQueries sends nodes every term of a text query.
+	LongTextQueries = Feature{"text queries of over 32 terms", Current}
+
 	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
 	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
 

@@ -32,10 +32,11 @@ func newAttemptBuilder(parsed *ParsedQuery, statistics *termstats.Statistics, re
 	query := textquery.Query{Clauses: make([]textquery.Clause, len(parsed.words)), RequiresAll: requiresAll}
 	builder := &attemptBuilder{
 		parsed: parsed, statistics: statistics, alternatives: map[alternativeKey]bool{},
-		attempt: Attempt{Query: query, Corrections: map[string][]string{}},
+		attempt: Attempt{Query: query, Corrections: map[string][]string{}, IsIncomplete: parsed.isTruncated},
 	}
+	maxWeight := textquery.ComputeMaxWeight(len(parsed.words))
 	for i, word := range parsed.words {
-		builder.weights = append(builder.weights, max(minTypedWeight, statistics.ComputeWeight(word.term)))
+		builder.weights = append(builder.weights, min(max(minTypedWeight, statistics.ComputeWeight(word.term)), maxWeight))
 		builder.addAlternative(i, phrase{word.term}, builder.weights[i])
 	}
 	return builder

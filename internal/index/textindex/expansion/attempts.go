@@ -106,7 +106,7 @@ func (b *attemptBuilder) repeatAttempt(previous *Attempt) Attempt {
 		for _, earlier := range previous.Query.Clauses[i] {
 			for j, alternative := range clauses[i] {
 				if slices.EqualFunc(alternative, earlier, hasSameText) {
-					clauses[i][j] = earlier
+					clauses[i][j] = limitWeights(earlier, textquery.ComputeMaxWeight(len(clauses)))
 				}
 			}
 		}
@@ -114,6 +114,15 @@ func (b *attemptBuilder) repeatAttempt(previous *Attempt) Attempt {
 	b.attempt.Query.RequiresAll = previous.Query.RequiresAll
 	b.attempt.IsIncomplete = b.attempt.IsIncomplete || previous.IsIncomplete
 	return b.attempt
+}
+
+// limitWeights returns alternative with a total weight of at most maxWeight.
+func limitWeights(alternative textquery.Alternative, maxWeight int) textquery.Alternative {
+	limited := slices.Clone(alternative)
+	for i := range limited {
+		limited[i].Weight = min(limited[i].Weight, max(1, maxWeight/len(limited)))
+	}
+	return limited
 }
 
 // addCompletions gives all completions the weight of the most frequent one, so that rare words do not come first.
@@ -138,7 +147,7 @@ func (b *attemptBuilder) addCompletions(indexedCompletions []string) {
 	for _, term := range terms {
 		b.addAlternative(last, phrase{term}, weight)
 	}
-	b.hasCompletions, b.attempt.IsIncomplete = len(terms) > 0, isIncomplete
+	b.hasCompletions, b.attempt.IsIncomplete = len(terms) > 0, b.attempt.IsIncomplete || isIncomplete
 }
 
 // listCompletions returns up to MaxCompletions distinct terms. The statistics supply the most frequent ones if

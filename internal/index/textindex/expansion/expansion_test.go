@@ -73,13 +73,14 @@ func TestPrefixMayBeLongerThanTheStem(t *testing.T) {
 func TestQueryLimits(t *testing.T) {
 	c := newCatalog(t, "none@1", "red", "reddish")
 	c.options.MatchesPrefix = true
-	c.assertMatches("a", strings.Repeat("red ", textquery.MaxClauses)+"blue")
+	c.assertMatches("b", strings.Repeat("reddish ", textquery.MaxShortClauses)+"reddi")
+	c.assertMatches("", strings.Repeat("red ", textquery.MaxShortClauses)+"blue")
 	c.assertMatches("", strings.Repeat("x", MaxQueryBytes))
 	_, err := c.parser.ParseQuery(strings.Repeat("x", MaxQueryBytes+1))
 	assert.EqualError(t, err, "query has 1025 bytes, but the limit is 1024")
 
 	c.setSynonyms(append(generateWords("a b c %d", MaxEquivalents), "red"))
-	found := c.searchText(strings.Repeat("red ", textquery.MaxClauses))
+	found := c.searchText(strings.Repeat("red ", textquery.MaxShortClauses))
 	assert.Equal(t, "a", string(found.names))
 	assert.True(t, found.IsIncomplete)
 }

@@ -47,15 +47,24 @@ type ParsedQuery struct {
 	isTruncated bool
 }
 
-// ParseQuery fails only if text exceeds MaxQueryBytes. It ignores the terms after the first textquery.MaxClauses.
+// ParseQuery fails only if text exceeds MaxQueryBytes, or has more than textquery.MaxTerms terms.
 func (p *Parser) ParseQuery(text string) (*ParsedQuery, error) {
 	if err := checkLength("query", text); err != nil {
 		return nil, err
 	}
 	words := splitWords(p.analyzer.NewTokenizer(), text)
-	parsed := &ParsedQuery{p.analyzer, words[:min(len(words), textquery.MaxClauses)], len(words) > textquery.MaxClauses}
-	p.synonyms.addEquivalents(parsed.words)
-	return parsed, nil
+	if len(words) > textquery.MaxTerms {
+		return nil, fmt.Errorf("query has %d terms, but the limit is %d", len(words), textquery.MaxTerms)
+	}
+	p.synonyms.addEquivalents(words)
+	return &ParsedQuery{analyzer: p.analyzer, words: words}, nil
+}
+
+// Truncate keeps the terms that a node of the previous release takes. If it drops any, each attempt is incomplete.
+func (q *ParsedQuery) Truncate() {
+	if len(q.words) > textquery.MaxShortClauses {
+		q.words, q.isTruncated = q.words[:textquery.MaxShortClauses], true
+	}
 }
 
 func checkLength(name, text string) error {
@@ -75,7 +84,7 @@ func splitWords(tokenizer *analyzer.Tokenizer, text string) (words []typedWord) 
 			parts[0].joinedTerm = string(token.Term)
 			addEquivalent(parts, phrase{parts[0].joinedTerm})
 		case analyzer.ListElement:
-			if list := &words[len(words)-1]; len(list.elements) < textquery.MaxClauses {
+			if list := &words[len(words)-1]; len(list.elements) < textquery.MaxShortClauses {
 				list.elements = append(list.elements, string(token.Term))
 			}
 		case analyzer.Unigram, analyzer.DottedElement:

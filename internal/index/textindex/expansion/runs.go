@@ -48,7 +48,7 @@ func (p *Parser) NewRunCompleter(statistics *termstats.Statistics, prefix string
 		return nil
 	}
 	words := splitWords(tokenizer, prefix)
-	if len(words) == 0 || len(words) > textquery.MaxClauses {
+	if len(words) == 0 || len(words) > textquery.MaxShortClauses {
 		return nil
 	}
 	c := &RunCompleter{

@@ -37,7 +37,7 @@ func (p *Parser) IterateSuggestions(
 	return func(yield func(Suggestion) bool) {
 		tokenizer := p.analyzer.NewTokenizer()
 		words := splitWords(tokenizer, prefix)
-		if len(words) == 0 || len(words) > textquery.MaxClauses {
+		if len(words) == 0 || len(words) > textquery.MaxShortClauses {
 			return
 		}
 		folded := foldPrefix(tokenizer, prefix)
@@ -55,7 +55,7 @@ func (p *Parser) IterateSuggestions(
 				textWords = append(textWords, typedWord{word: completion.Text, phraseWord: phraseWord{term: stem}})
 			}
 			isYielded[stem] = true
-			if len(textWords) <= textquery.MaxClauses && !yield(p.newSuggestion(text, lastWord, textWords)) {
+			if len(textWords) <= textquery.MaxShortClauses && !yield(p.newSuggestion(text, lastWord, textWords)) {
 				return
 			}
 		}

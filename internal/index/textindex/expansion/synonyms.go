@@ -97,7 +97,7 @@ func newSynonymTable(tokenizer *analyzer.Tokenizer, groups [][]string) (table sy
 			}
 			key := fmt.Sprint(words)
 			ids[key] = cmp.Or(ids[key], int32(len(ids)+1))
-			if len(words) > 0 && len(words) <= textquery.MaxClauses && !slices.Contains(groupIDs, ids[key]) {
+			if len(words) > 0 && len(words) <= textquery.MaxShortClauses && !slices.Contains(groupIDs, ids[key]) {
 				group, groupIDs, distinctTexts = append(group, words), append(groupIDs, ids[key]), append(distinctTexts, text)
 			}
 		}

@@ -11,18 +11,24 @@ const (
 	// PrefetchLists reads the start of a few lists. The processor's own prefetcher continues from there.
 	prefetchedListCount = 4
 	prefetchedListBytes = 512
+	// MAXSCORE's work grows with the square of the number of optional clauses. Beyond maxLeadCount, all lists are added up.
+	maxLeadCount = 32
 )
 
 // EstimateEvaluatorBytes bounds the buffers of query for segments of up to documentCount documents, of which one step
 // evaluates at most candidateCount.
 func EstimateEvaluatorBytes(query textquery.Query, documentCount, candidateCount int) int {
 	// candidateBytes includes one for the bitmaps and the allocator's rounding.
-	const candidateBytes, alternativeBytes, bestScoreBytes = 13, 8, 4
+	const candidateBytes, alternativeBytes, scoreBytes = 13, 8, 4
 	capacity := computeCapacity(min(documentCount, candidateCount))
+	size := candidateBytes * capacity
 	if query.CountTerms() > len(query.Clauses) || query.Prefix != "" {
-		return (candidateBytes+alternativeBytes)*capacity + bestScoreBytes*computeCapacity(documentCount)
+		size += alternativeBytes*capacity + scoreBytes*computeCapacity(documentCount)
 	}
-	return candidateBytes * capacity
+	if !query.RequiresAll && len(query.Clauses) > maxLeadCount {
+		size += scoreBytes * computeCapacity(documentCount)
+	}
+	return size
 }
 
 // termRange locates the terms of an alternative among all terms of the query.
@@ -52,6 +58,8 @@ type Evaluator struct {
 	candidates   candidateSet
 	passedBitmap Bitmap
 	work         int
+	// totalScores is the buffer of addAllClauses.
+	totalScores []int32
 
 	// The remaining fields serve clauses with several terms. bestScores is zero between two clauses.
 	alternativeCandidates candidateSet
@@ -198,6 +206,10 @@ type CandidateSink interface {
 // earlier lead was either passed on then, or missed the minimum with its whole score and so misses it with a part.
 func (e *Evaluator) CollectCandidates(segment *Segment, entries []*Entry, sink CandidateSink) {
 	bound := e.bindSegment(segment, entries)
+	if !e.requiresAll && len(e.active) > maxLeadCount && bound >= sink.GetMinScore() {
+		e.addAllClauses(sink)
+		return
+	}
 	var passed Bitmap
 	for leadIndex, lead := range e.active {
 		minScore := sink.GetMinScore()
@@ -220,6 +232,33 @@ func (e *Evaluator) CollectCandidates(segment *Segment, entries []*Entry, sink C
 			return
 		}
 	}
+}
+
+// addAllClauses is CollectCandidates without pruning. It reads each list once.
+func (e *Evaluator) addAllClauses(sink CandidateSink) {
+	totalScores := resizeBuffer(&e.totalScores, len(e.segment.rows))
+	clear(totalScores)
+	for _, current := range e.active {
+		e.selectClause(current, 0)
+		for i, document := range e.candidates.documents {
+			totalScores[document] += e.candidates.scores[i]
+		}
+	}
+	minScore, count := int32(max(1, sink.GetMinScore())), 0
+	for _, score := range totalScores {
+		count += toInt(score >= minScore)
+	}
+	if count == 0 {
+		return
+	}
+	e.candidates.resizeTo(count)
+	documents, scores := e.candidates.documents[:0], e.candidates.scores[:0]
+	for document, score := range totalScores {
+		if score >= minScore {
+			documents, scores = append(documents, int32(document)), append(scores, score)
+		}
+	}
+	sink.AddCandidates(documents, scores)
 }
 
 // evaluateFromLead takes the minScore that a candidate needs from the lead alone. excluded may be nil.

@@ -42,8 +42,12 @@ func (s *summingSink) AddCandidates(documents, scores []int32) {
 	}
 }
 
-func checkRandomQuery(t *testing.T, random *rand.Rand, segment *Segment, model []modelDocument) {
+func checkRandomQuery(t *testing.T, random *rand.Rand, segment *Segment, model []modelDocument, minClauseCount int) {
 	query, entries := generateQuery(random, segment)
+	for len(query.Clauses) < minClauseCount {
+		more, moreEntries := generateQuery(random, segment)
+		query.Clauses, entries = append(query.Clauses, more.Clauses...), append(entries, moreEntries...)
+	}
 	expected := make([]int, len(model))
 	for document := range model {
 		expected[document] = query.ComputeScore(func(term string) uint8 { return model[document][term[0]] })
@@ -90,7 +94,10 @@ func TestEvaluatorEqualsExhaustiveScoring(t *testing.T) {
 				model := generateModel(random, documentCount)
 				segment := buildSegment(t, pool, model, 0)
 				for range min(600, 6_000_000/documentCount) {
-					checkRandomQuery(t, random, segment, model)
+					checkRandomQuery(t, random, segment, model, 0)
+				}
+				for range 6 {
+					checkRandomQuery(t, random, segment, model, 3*maxLeadCount)
 				}
 			}
 		})

@@ -12,13 +12,19 @@ import (
 )
 
 const (
-	// MaxClauses is the number of typed terms that count.
-	MaxClauses = 32
+	// MaxShortClauses bounds the terms of a suggestion and of a synonym, and the clauses that the previous release takes.
+	MaxShortClauses = 32
 	// MaxTerms bounds the terms of all alternatives together.
 	MaxTerms = 1024
 	// MaxScore bounds the score of a valid query. A float32 holds every score exactly.
-	MaxScore = MaxClauses * bm25.MaxTermWeight * bm25.MaxImpact
+	MaxScore = 1 << 24
 )
+
+// ComputeMaxWeight bounds the weight of an alternative in a query of clauseCount clauses, so that it stays within
+// MaxScore. It is bm25.MaxTermWeight for up to 128 clauses.
+func ComputeMaxWeight(clauseCount int) int {
+	return min(bm25.MaxTermWeight, MaxScore/bm25.MaxImpact/max(1, clauseCount))
+}
 
 // Term is an analyzed term with a positive weight.
 type Term struct {
@@ -27,7 +33,7 @@ type Term struct {
 }
 
 // Alternative matches a document that has all its terms, and scores the sum of their weights times their impacts.
-// Its weights add up to at most bm25.MaxTermWeight.
+// Its weights add up to at most ComputeMaxWeight.
 type Alternative []Term
 
 // Clause stands for one typed term, with its synonyms, corrections and completions. It matches if any alternative
@@ -46,7 +52,7 @@ type Query struct {
 
 // GetCompletionWeight returns the weight of a word that only Prefix matches. q must have a clause.
 func (q Query) GetCompletionWeight() int {
-	weight := bm25.MaxTermWeight
+	weight := ComputeMaxWeight(len(q.Clauses))
 	for _, alternative := range q.Clauses[len(q.Clauses)-1] {
 		if len(alternative) == 1 {
 			weight = min(weight, alternative[0].Weight)
@@ -116,16 +122,15 @@ func (q Query) CountTerms() (termCount int) {
 
 // Validate checks the limits on which the index's arithmetic depends.
 func (q Query) Validate() error {
-	if len(q.Clauses) > MaxClauses || q.CountTerms() > MaxTerms {
-		return fmt.Errorf("text query has %d clauses and %d terms, but the limits are %d and %d",
-			len(q.Clauses), q.CountTerms(), MaxClauses, MaxTerms)
+	if q.CountTerms() > MaxTerms {
+		return fmt.Errorf("text query has %d terms, but the limit is %d", q.CountTerms(), MaxTerms)
 	}
 	for i, clause := range q.Clauses {
 		if len(clause) == 0 {
 			return fmt.Errorf("clause %d of the text query has no alternative", i)
 		}
 		for _, alternative := range clause {
-			if err := alternative.validate(); err != nil {
+			if err := alternative.validate(ComputeMaxWeight(len(q.Clauses))); err != nil {
 				return fmt.Errorf("clause %d of the text query: %w", i, err)
 			}
 		}
@@ -133,7 +138,7 @@ func (q Query) Validate() error {
 	return nil
 }
 
-func (a Alternative) validate() error {
+func (a Alternative) validate(maxWeight int) error {
 	totalWeight := 0
 	for _, term := range a {
 		if term.Text == "" || len(term.Text) > analyzer.MaxTermBytes {
@@ -144,8 +149,8 @@ func (a Alternative) validate() error {
 		}
 		totalWeight += term.Weight
 	}
-	if totalWeight < 1 || totalWeight > bm25.MaxTermWeight {
-		return fmt.Errorf("an alternative has total weight %d, but must have 1 to %d", totalWeight, bm25.MaxTermWeight)
+	if totalWeight < 1 || totalWeight > maxWeight {
+		return fmt.Errorf("an alternative has total weight %d, but must have 1 to %d", totalWeight, maxWeight)
 	}
 	return nil
 }
@@ -169,7 +174,7 @@ func (q Query) AppendEncoding(buffer []byte) []byte {
 func Decode(encoding []byte) (Query, error) {
 	decoder := wire.NewDecoder(encoding)
 	// The limit on all counts together bounds what a malformed encoding can allocate.
-	remainingCount := MaxClauses + 2*MaxTerms
+	remainingCount := 3 * MaxTerms
 	readCount := func() int {
 		count := decoder.ReadUvarint()
 		if count > uint64(remainingCount) {

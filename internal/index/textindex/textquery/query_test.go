@@ -42,14 +42,14 @@ func TestDecodeAcceptsOnlyAWholeEncoding(t *testing.T) {
 
 func TestDecodeRefusesQueriesBeyondTheLimits(t *testing.T) {
 	for expectedMessage, clauses := range map[string][]Clause{
-		"33 clauses":       slices.Repeat([]Clause{{{{"a", 1}}}}, 33),
-		"1025 terms":       {slices.Repeat(Clause{{{"a", 1}}}, 1025)},
-		"malformed":        {slices.Repeat(Clause{{{"a", 1}}}, 5000)},
-		"no alternative":   {{}},
-		"total weight 0":   {{{}}},
-		"total weight 600": {{{{"a", 300}, {"b", 300}}}},
-		"has weight -1":    {{{{"a", -1}}}},
-		"65 bytes":         {{{{strings.Repeat("a", 65), 1}}}},
+		"must have 1 to 510": slices.Repeat([]Clause{{{{"a", 511}}}}, 129),
+		"1025 terms":         {slices.Repeat(Clause{{{"a", 1}}}, 1025)},
+		"malformed":          {slices.Repeat(Clause{{{"a", 1}}}, 5000)},
+		"no alternative":     {{}},
+		"total weight 0":     {{{}}},
+		"total weight 600":   {{{{"a", 300}, {"b", 300}}}},
+		"has weight -1":      {{{{"a", -1}}}},
+		"65 bytes":           {{{{strings.Repeat("a", 65), 1}}}},
 	} {
 		_, err := Decode(Query{Clauses: clauses}.AppendEncoding(nil))
 		assert.ErrorContains(t, err, expectedMessage)
