@@ -70,6 +70,22 @@ Longer texts cost more, because a hybrid search now analyzes its vector candidat
 | 40,000 records with descriptions of 300 words, 1 node | 5.7-8.5 | 9.6-11.0 |
 | 8,000 records with descriptions of 1,500 words, 3 nodes | 17.6-25.4 | 28.3-35.3 |
 
+### A faster analysis
+
+A profile showed that 84% of such a search was the analysis, at 16 ns a byte where the tokenizer's estimate is 4. Real text has punctuation, which sent each such word through UAX #29,
+and one character beyond ASCII made it decode the whole text. Skipping the analysis of unedited vector candidates was not built: the coordinator cannot tell which version the text scan has seen.
+
+These are ms of one node's CPU time for a search with two words among SciFact's abstracts, in three alternating runs on 4 cores of a busy AMD EPYC. All builds gave the same records and scores.
+
+| build | hybrid: 8,000 texts of 1,500 words, `en` | 30,000 of 215 words | text alone: 1,500 words |
+|---|---|---|---|
+| 0.6.0 | 19.6-19.8 | 4.7-5.2 | 2.9-3.5 |
+| with the fix | 39.2-42.1 | 7.0-7.1 | 2.9-3.7 |
+| ASCII is skipped 8 bytes at a time, and punctuation that cannot join words needs no segmentation | 22.9-27.2 | 5.9-6.2 | 2.1-2.9 |
+| and a word with another initial than the query's terms is only counted | 20.3-22.8 | 5.3-5.5 | 2.0-2.8 |
+
+The builder uses the same tokenizer. Its gain was not measured.
+
 ## Mixed clusters
 
 While a node of 0.6.0 scans a shard, hybrid and prefix reads can still omit an edited record, at any coordinator. An upgraded coordinator's scores and distances are already of one version.

@@ -1,6 +1,7 @@
 package analyzer
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -139,6 +140,29 @@ func TestStemCacheIsCorrectUnderConcurrentEviction(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+func TestPlainPartsNeedNoSegmentation(t *testing.T) {
+	random, tokenizer, plainCount := rand.New(rand.NewPCG(1, 2)), newTestAnalyzer(t, "none").NewTokenizer(), 0
+	listTokens := func(split func([]byte), part []byte) (tokens []string) {
+		tokenizer.visit = func(token Token) { tokens = append(tokens, fmt.Sprint(token.Kind, string(token.Word))) }
+		split(part)
+		return tokens
+	}
+	for range 50_000 {
+		const frequentCharacters = "ab12.,-&_:;'"
+		part := make([]byte, 1+random.IntN(12))
+		for i := range part {
+			if part[i] = frequentCharacters[random.IntN(len(frequentCharacters))]; random.IntN(8) == 0 {
+				part[i] = foldedASCII[random.IntN(utf8.RuneSelf)]
+			}
+		}
+		if end, isPlain := findPartEnd(part, countAlphanumerics(part)); isPlain {
+			plainCount++
+			require.Equal(t, listTokens(tokenizer.splitPart, part[:end]), listTokens(tokenizer.splitPlainPart, part[:end]), "%q", part)
+		}
+	}
+	require.Greater(t, plainCount, 20_000)
 }
 
 func BenchmarkVisitTokens(b *testing.B) {

@@ -41,6 +41,8 @@ type Tokenizer struct {
 	normalizer normalizer
 	visit      func(Token)
 	initials   *Initials
+	// skippedCount Primary tokens of the last text were not visited, because of initials.
+	skippedCount int
 	// previous is the last word, if nothing but a connector has followed it. isConnected says that one has.
 	previous       []byte
 	isConnected    bool
@@ -64,7 +66,7 @@ func (t *Tokenizer) FoldText(text string) string {
 
 // VisitTokens calls visit for each token of text, in order. Invalid UTF-8 separates words.
 func (t *Tokenizer) VisitTokens(text []byte, visit func(Token)) {
-	t.visit = visit
+	t.visit, t.skippedCount = visit, 0
 	folded, isASCII := t.normalizer.foldText(text)
 	if isASCII {
 		t.splitSpacedRun(folded)
@@ -72,11 +74,23 @@ func (t *Tokenizer) VisitTokens(text []byte, visit func(Token)) {
 	}
 	for len(folded) > 0 {
 		var spaced, unspaced []byte
-		spaced, folded = cutBefore(folded, isUnspaced)
+		spaced, folded = cutBeforeUnspaced(folded)
 		unspaced, folded = cutBefore(folded, func(character rune) bool { return !isUnspaced(character) })
 		t.splitSpacedRun(spaced)
 		t.splitUnspacedRun(unspaced)
 	}
+}
+
+// cutBeforeUnspaced is cutBefore for isUnspaced, and decodes only the characters beyond ASCII.
+func cutBeforeUnspaced(text []byte) (before, rest []byte) {
+	for index := findNonASCII(text); index < len(text); index += findNonASCII(text[index:]) {
+		character, size := utf8.DecodeRune(text[index:])
+		if isUnspaced(character) {
+			return text[:index], text[index:]
+		}
+		index += size
+	}
+	return text, nil
 }
 
 func cutBefore(text []byte, isEnd func(rune) bool) (before, rest []byte) {
@@ -119,16 +133,22 @@ func (t *Tokenizer) splitUnspacedRun(run []byte) {
 	}
 }
 
-// splitSpacedRun needs UAX #29 only for the parts between spaces that are not just ASCII letters and digits.
+// splitSpacedRun needs UAX #29 only for the parts between spaces that are not plain.
 func (t *Tokenizer) splitSpacedRun(run []byte) {
 	for len(run) > 0 {
 		end := countAlphanumerics(run)
-		if end < len(run) && run[end] != ' ' {
-			part, _, _ := bytes.Cut(run, []byte{' '})
-			t.splitPart(part)
-			end = len(part)
-		} else if end > 0 {
-			t.emitToken(run[:end], Primary)
+		switch {
+		case end < len(run) && run[end] != ' ':
+			var isPlain bool
+			if end, isPlain = findPartEnd(run, end); isPlain {
+				t.splitPlainPart(run[:end])
+			} else {
+				t.splitPart(run[:end])
+			}
+		case end > 0 && t.isSelected(run):
+			t.visitToken(run[:end], Primary)
+		case end > 0:
+			t.skippedCount++
 		}
 		run = run[min(end+1, len(run)):]
 	}
@@ -151,6 +171,34 @@ func countAlphanumerics(text []byte) (count int) {
 		count++
 	}
 	return count
+}
+
+// findPartEnd returns the offset of the first space in run, which has only letters and digits before start. The part
+// before it is plain if it is ASCII, and no punctuation can be inside one of its words.
+func findPartEnd(run []byte, start int) (end int, isPlain bool) {
+	isPlain = true
+	for end = start; end < len(run) && run[end] != ' '; end++ {
+		switch character := run[end]; {
+		case character >= utf8.RuneSelf || character == '\'':
+			isPlain = false
+		case (character == '.' || character == ',') && end > 0 && end+1 < len(run) && run[end-1]-'0' < 10 && run[end+1]-'0' < 10:
+			isPlain = false
+		}
+	}
+	return end, isPlain
+}
+
+// splitPlainPart is splitPart for a part in which every character other than a letter or a digit is a separator.
+func (t *Tokenizer) splitPlainPart(part []byte) {
+	t.handleSeparator(' ')
+	for len(part) > 0 {
+		end := countAlphanumerics(part)
+		if t.emitWord(part[:end]); end == len(part) {
+			return
+		}
+		t.handleSeparator(rune(part[end]))
+		part = part[end+1:]
+	}
 }
 
 func (t *Tokenizer) splitPart(part []byte) {
@@ -227,6 +275,14 @@ func (t *Tokenizer) emitWord(word []byte) {
 }
 
 func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
+	if t.isSelected(word) {
+		t.visitToken(word, kind)
+	} else if kind == Primary {
+		t.skippedCount++
+	}
+}
+
+func (t *Tokenizer) visitToken(word []byte, kind TokenKind) {
 	if len(word) > MaxTermBytes {
 		end := MaxTermBytes
 		for !utf8.RuneStart(word[end]) {
@@ -234,9 +290,5 @@ func (t *Tokenizer) emitToken(word []byte, kind TokenKind) {
 		}
 		word = word[:end]
 	}
-	token := Token{Word: word, Kind: kind}
-	if t.initials == nil || t.initials.containsFirstByte(word) {
-		token.Term = t.analyzer.StemWordInto(word, t.stem[:])
-	}
-	t.visit(token)
+	t.visit(Token{Word: word, Term: t.analyzer.StemWordInto(word, t.stem[:]), Kind: kind})
 }

@@ -102,7 +102,7 @@ func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 	for i, text := range texts {
 		b.occurrences, b.fieldLength = b.occurrences[:0], 0
 		b.tokenizer.VisitTokens(text, b.visitToken)
-		unitFrequency := b.fields[i].computeUnitFrequency(b.fieldLength)
+		unitFrequency := b.fields[i].computeUnitFrequency(b.fieldLength + b.tokenizer.GetSkippedCount())
 		for _, index := range b.occurrences {
 			b.frequencies[index] += unitFrequency
 		}
@@ -140,9 +140,6 @@ func (b *Batch) addToken(token analyzer.Token) {
 	}
 	if token.Kind == analyzer.Primary {
 		b.fieldLength++
-	}
-	if token.Term == nil {
-		return
 	}
 	termIndex := b.internWord(token.Word)
 	term := &b.terms[termIndex]
