@@ -239,6 +239,50 @@ func TestMachineThatIsSlowAfterAPauseLimitsNothing(t *testing.T) {
 	}
 }
 
+func TestMinorityDelaysNoWriteThatTheMajorityCanTake(t *testing.T) {
+	for _, rate := range []float64{10_000, 40_000, 70_000} {
+		s := newSimulation(100_000, 100_000, rate)
+		s.offer(90_000, time.Second, false)
+		for range 30 {
+			s.controller.RecordOverload(s.now)
+			require.InDelta(t, 90_000, s.offer(90_000, time.Second, false), 1)
+		}
+		require.LessOrEqual(t, s.maxForegroundWait, testStep)
+	}
+}
+
+func TestMinorityStopsLimitingWritesAfterAnOverload(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 40_000)
+	s.offer(300_000, 25*time.Second, false)
+	require.Less(t, s.offer(300_000, 5*time.Second, false), 55_000.0)
+	s.offer(80_000, 5*time.Second, false)
+	s.maxForegroundWait = 0
+	require.InDelta(t, 80_000, s.offer(80_000, 20*time.Second, false), 1)
+	require.LessOrEqual(t, s.maxForegroundWait, testStep)
+}
+
+func TestReplicaCatchesUpInAnOverloadThatClientsShed(t *testing.T) {
+	testtier.RequireIntegration(t)
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(150_000, 5*time.Second)
+	s.replicas[2].rate = 70_000
+	for rate, end := 100_000.0, s.now.Add(5*time.Minute); s.getLag(s.replicas[2]) >= testLagBound/2; {
+		require.True(t, s.now.Before(end))
+		rate = s.offer(passFactor*rate, 200*time.Millisecond, false)
+	}
+}
+
+func TestWritersThatSlowDownKeepASlowerReplicaInService(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 70_000)
+	const writerCount = 10_000 / testWeight
+	for range 30 * time.Second / testStep {
+		idleCount := writerCount - len(s.queue.entries[foregroundClass])
+		s.offer(min(float64(idleCount*testWeight)/testStep.Seconds(), 300_000), testStep, false)
+	}
+	require.Zero(t, s.foregroundRefusalCount)
+	require.Less(t, s.replicas[2].maxLag, testLagBound)
+}
+
 func TestCatchUpAfterAnIndexBuildRefusesNothing(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.replicas[2].rate = 0
@@ -257,7 +301,7 @@ func TestSlowReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 		s.offer(300_000, computeCatchUpTime(0), false)
 		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
 		backlog := time.Duration(getBacklog() / rate * float64(time.Second))
-		require.Greater(t, s.offer(100_000, computeCatchUpTime(backlog), false), 0.8*rate)
+		require.Greater(t, s.offer(300_000, computeCatchUpTime(backlog), false), 0.8*rate)
 		require.Less(t, getBacklog(), 200_000.0)
 	}
 }

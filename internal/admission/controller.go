@@ -23,11 +23,12 @@ const (
 // Controller decides about the writes of one shard. Its zero value admits nothing
 // until Update. It is not safe for concurrent use.
 type Controller struct {
-	policy    Policy
-	laggards  laggardSet
-	ledger    ledger
-	slowStart slowStart
-	readDelay readDelayLimit
+	policy     Policy
+	laggards   laggardSet
+	ledger     ledger
+	slowStart  slowStart
+	readDelay  readDelayLimit
+	saturation saturation
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
@@ -60,6 +61,7 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 		c.RecordOverload(now)
 	}
 	c.readDelay.update(now, &c.policy)
+	c.saturation.update(now, c.readDelay.offeredRate, c.policy.DrainRate)
 }
 
 // RecordOverload notes that more writes arrive than the shard can take, so that they yield to reads.
@@ -171,6 +173,9 @@ func (c *Controller) delayOrRefuse(
 	}
 	rate, _ := c.getRateLimit(leader.getAdmittedWeight())
 	queueDelay := convertToDuration(request.precedingWeight, min(rate, c.policy.DrainRate))
+	if request.getClass() == foregroundClass {
+		c.saturation.waitedAt = now
+	}
 	if queueDelay >= maxWait/2 && !request.Elastic {
 		c.readDelay.longQueueAt = now
 	}
@@ -179,6 +184,7 @@ func (c *Controller) delayOrRefuse(
 	}
 	if !request.Elastic {
 		c.readDelay.refusedWeight += request.Weight
+		c.saturation.hasRefused = c.saturation.hasRefused || reason == CatchUp
 	}
 	return newRefusal(reason, queueRetryDelay)
 }
