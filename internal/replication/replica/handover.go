@@ -15,6 +15,8 @@ const (
 	// minTransferTicks, and is reset after twice maxTransferTicks without one.
 	minTransferTicks = 20
 	maxTransferTicks = 600
+	// maxUnavailableIndexTicks exceeds the difference between the times at which new replicas begin to serve.
+	maxUnavailableIndexTicks = 4 * ElectionTicks
 	// brokenLinkTicks exceeds the difference between the times at which two nodes notice a third's failure or return.
 	brokenLinkTicks = 2 * ElectionTicks
 )
@@ -77,10 +79,18 @@ func (r *Replica) isSlow() bool {
 // handOverIfSlow is handOverLeadership to a voter that would lead better. It needs no
 // backoff, because the verdicts on slowness seldom change.
 func (r *Replica) handOverIfSlow() bool {
-	if !r.isSlow() && !r.environment.IsRecovering {
+	if !r.environment.IsIndexUnavailable {
+		r.leadership.servingTick = r.environment.Tick
+	}
+	if r.isSlow() || r.environment.IsRecovering {
+		return r.transferTo(r.chooseBetterLeader())
+	}
+	if r.countTicksSince(r.leadership.servingTick) <= maxUnavailableIndexTicks {
 		return false
 	}
-	return r.transferTo(r.chooseBetterLeader())
+	// An index that is behind needs the node's processors, and its hints come too late for the others.
+	successor := r.chooseBetterLeader()
+	return r.isServing(successor) && r.transferTo(successor)
 }
 
 // chooseBetterLeader returns a caught-up voter that is not slow: the preferred leader, or else the fastest.

@@ -77,6 +77,18 @@ func TestLeadershipGoesToTheFastestVoter(t *testing.T) {
 	}
 }
 
+func TestLeaderWhoseIndexIsBehindHandsOverToAVoterThatServes(t *testing.T) {
+	for third, expected := range map[Flags][]transport.NodeID{0: {3}, FlagIndexUnavailable: nil} {
+		d := newDriver(t, 1, 3)
+		d.becomeLeader()
+		d.environment.IsIndexUnavailable = true
+		d.exchangeHeartbeats(maxUnavailableIndexTicks-2*HeartbeatTicks, FlagIndexUnavailable, third)
+		d.requireSent(raftpb.MsgTimeoutNow)
+		d.exchangeHeartbeats(4*HeartbeatTicks, FlagIndexUnavailable, third)
+		d.requireSent(raftpb.MsgTimeoutNow, expected...)
+	}
+}
+
 func TestSlowLearnerReportsNoBacklog(t *testing.T) {
 	learner := &Replica{id: 1, environment: Environment{IsSlow: true}}
 	learner.applied.Members = []membership.Member{{ReplicaID: 1, Node: 1, Learner: true}}

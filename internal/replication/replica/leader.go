@@ -27,6 +27,8 @@ type leadershipState struct {
 
 	// bestConnectedTick is when no caught-up follower last reached more voters than this replica.
 	bestConnectedTick int64
+	// servingTick is when this replica last answered index queries, or became the leader.
+	servingTick int64
 
 	nextTransferTick, transferIntervalTicks int64
 }
@@ -40,7 +42,7 @@ func (r *Replica) beginLeadership() {
 	state.firstIndex, state.membershipIndex, state.lastReadSequence = r.lastIndex, r.lastIndex, 0
 	state.earlierCommits = [2]uint64{r.lastIndex, r.lastIndex}
 	state.firstTick, state.lastTick = r.environment.Tick, r.environment.Tick
-	state.bestConnectedTick = r.environment.Tick
+	state.bestConnectedTick, state.servingTick = r.environment.Tick, r.environment.Tick
 }
 
 // tickLeader works on every second tick and then ticks Raft twice, so that the
