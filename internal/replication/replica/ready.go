@@ -94,6 +94,14 @@ func (r *Replica) handleStorageAppend(m *raftpb.Message, mustSync bool) {
 	} else {
 		responses = slices.DeleteFunc(responses, r.isRedundantResponse)
 	}
+	// A pre-vote promises nothing. Behind a slow sync, the grants for two candidates would leave together.
+	responses = slices.DeleteFunc(responses, func(response *raftpb.Message) bool {
+		isPreVote := response.GetType() == raftpb.MsgPreVoteResp
+		if isPreVote {
+			r.outbox.release(response)
+		}
+		return isPreVote
+	})
 	r.outbox.releaseAfterWrites(responses)
 }
 

@@ -177,6 +177,13 @@ func TestElections(t *testing.T) {
 			d.requireSent(raftpb.MsgPreVoteResp, 3)
 			d.requireSent(raftpb.MsgPreVote)
 		},
+		"pre-vote does not wait for a sync (H467)": func(d *driver) {
+			d.environment.IsSlow = true
+			d.receiveAppend(2, 2, initialEntry, 0, "a")
+			d.step(StreamClosed{Node: 2})
+			d.receive(raftpb.MsgPreVote, 3, 3, wal.EntryID{Index: initialIndex + 1, Term: 2})
+			d.requireSent(raftpb.MsgPreVoteResp, 3)
+		},
 		"pre-vote of an earlier tick stays ignored": func(d *driver) {
 			d.environment.IsSlow = true
 			d.receiveAppend(2, 2, initialEntry, 0)
