@@ -171,6 +171,10 @@ func (g *Group) resendBarrier() {
 func (g *Group) confirmBarrier(read replica.ReadIndex) {
 	state := &g.barriers
 	count := slices.IndexFunc(state.inFlight, func(b *barrier) bool { return b.id == read.ID }) + 1
+	if count == 0 {
+		return
+	}
+	g.host.rounds.recordRoundTrip(time.Since(state.inFlight[count-1].sentAt))
 	for _, b := range state.inFlight[:count] {
 		b.read = read
 		b.closeConfirmed()

@@ -9,10 +9,14 @@ import (
 const (
 	// For busyDuration after a round that served busyRequestCount requests,
 	// deferrable ones wait until roundInterval has passed since the previous round.
-	// So does a round whose groups all have a barrier in flight.
 	busyDuration     = 20 * time.Millisecond
 	busyRequestCount = 3
 	roundInterval    = time.Millisecond
+	// A round whose groups all have a barrier in flight waits as long, and at least for 1/roundsPerRoundTrip of
+	// the mean round trip. Busy machines lengthen that, and so get fewer frames.
+	roundsPerRoundTrip = 3
+	// One round trip counts for at most maxRoundTrip, and with a weight of 1/roundTripSampleCount.
+	maxRoundTrip, roundTripSampleCount = 30 * time.Millisecond, 32
 )
 
 // barrierRounds sends the barriers of all groups together, so that a round costs
@@ -25,8 +29,10 @@ type barrierRounds struct {
 	lastSince              time.Time
 	isUrgent               bool
 	busyUntil, lastRoundAt time.Time
+	meanRoundTrip          time.Duration
 	timer                  *time.Timer
-	isScheduled            bool
+	// scheduledAt is when timer fires, or zero.
+	scheduledAt time.Time
 	// groups have a barrier to send. hasIdleGroup means that one of them has none in flight.
 	groups       []*Group
 	hasIdleGroup bool
@@ -39,6 +45,23 @@ func (r *barrierRounds) addGroup(g *Group, isIdle bool) {
 		r.groups = append(r.groups, g)
 	}
 	r.hasIdleGroup = r.hasIdleGroup || isIdle
+}
+
+func (r *barrierRounds) recordRoundTrip(duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.meanRoundTrip += (min(duration, maxRoundTrip) - r.meanRoundTrip) / roundTripSampleCount
+}
+
+// getInterval returns the time from the last round until the next may leave.
+func (r *barrierRounds) getInterval() time.Duration {
+	switch {
+	case !r.hasIdleGroup:
+		return max(roundInterval, r.meanRoundTrip/roundsPerRoundTrip)
+	case !r.isUrgent && r.lastRoundAt.Before(r.busyUntil):
+		return roundInterval
+	}
+	return 0
 }
 
 // SendBarriers sends the barriers that one request has joined with since. On a
@@ -70,21 +93,23 @@ func (h *Host) takeRound() (groups []*Group) {
 		return nil
 	}
 	now := time.Now()
-	mayWait := !r.hasIdleGroup || (!r.isUrgent && r.lastRoundAt.Before(r.busyUntil))
-	if delay := roundInterval - now.Sub(r.lastRoundAt); delay > 0 && mayWait {
+	if dueAt := r.lastRoundAt.Add(r.getInterval()); now.Before(dueAt) {
 		if r.timer == nil {
-			r.timer = time.AfterFunc(delay, h.startScheduledRound)
-		} else if !r.isScheduled {
-			r.timer.Reset(delay)
+			r.timer = time.AfterFunc(dueAt.Sub(now), h.startScheduledRound)
+		} else if r.scheduledAt.IsZero() || dueAt.Before(r.scheduledAt) {
+			r.timer.Reset(dueAt.Sub(now))
+		} else {
+			return nil
 		}
-		r.isScheduled = true
+		r.scheduledAt = dueAt
 		return nil
 	}
 	if r.requestCount >= busyRequestCount {
 		r.busyUntil = now.Add(busyDuration)
 	}
-	if r.isScheduled && r.timer.Stop() {
-		r.isScheduled = false
+	if !r.scheduledAt.IsZero() {
+		r.timer.Stop()
+		r.scheduledAt = time.Time{}
 	}
 	groups, r.groups, r.lastRoundAt = r.groups, nil, now
 	r.requestCount, r.isUrgent, r.hasIdleGroup = 0, false, false
@@ -93,7 +118,7 @@ func (h *Host) takeRound() (groups []*Group) {
 
 func (h *Host) startScheduledRound() {
 	h.rounds.mutex.Lock()
-	h.rounds.isScheduled = false
+	h.rounds.scheduledAt = time.Time{}
 	h.rounds.mutex.Unlock()
 	h.startRound()
 }
