@@ -15,7 +15,8 @@ import (
 // callStartKey is the context key of the time.Time at which a write began.
 type callStartKey struct{}
 
-// administrativeKey is the context key that marks an administrative call with an idempotency key.
+// administrativeKey is the context key of an administrative call with an idempotency key. Its time.Time is the start
+// of the first attempt that may have taken effect, or zero.
 type administrativeKey struct{}
 
 // sendCallStart is an interceptor that adds lagboundv1.CallStartHeader to a write or an administrative call. A refusal with
@@ -25,7 +26,8 @@ func (e *endpoint) sendCallStart(
 	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	startedAt, isWrite := ctx.Value(callStartKey{}).(time.Time)
-	if ctx.Value(administrativeKey{}) != nil {
+	unknownSince, isAdministrative := ctx.Value(administrativeKey{}).(time.Time)
+	if isAdministrative {
 		startedAt = time.Now() // Such a call may last longer than a node accepts, and its key expires by count.
 	} else if !isWrite {
 		return invoke(ctx, method, request, reply, connection, options...)
@@ -33,6 +35,10 @@ func (e *endpoint) sendCallStart(
 	var clockIDs []string
 	for {
 		header := e.clockReadings.FormatHeader(startedAt)
+		if !unknownSince.IsZero() {
+			// The node refuses the attempt if it may have forgotten that earlier one.
+			header += "," + e.clockReadings.FormatHeader(unknownSince)
+		}
 		callContext := metadata.AppendToOutgoingContext(ctx, lagboundv1.CallStartHeader, header)
 		err := invoke(callContext, method, request, reply, connection, options...)
 		if err == nil {

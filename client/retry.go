@@ -153,6 +153,10 @@ func callEndpoints[Request, Response any](
 		if result.failure != nil && result.failure.Code == Unavailable {
 			remote.lastUnavailable = result.failure
 		}
+		if policy.kind == mutationCall && !remote.state.MayBeApplied && result.failure != nil &&
+			result.failure.Code == OutcomeUnknown {
+			ctx = context.WithValue(ctx, administrativeKey{}, start)
+		}
 		last = outcome[Response]{result.response, selectFailure(ctx, last.failure, result.failure)}
 		return result.failure
 	})
@@ -171,7 +175,7 @@ func addIdempotencyKey(ctx context.Context) context.Context {
 	existing, _ := metadata.FromOutgoingContext(ctx)
 	headers := metadata.Join(existing)
 	headers.Set(lagboundv1.IdempotencyKeyHeader, cryptorand.Text())
-	return metadata.NewOutgoingContext(context.WithValue(ctx, administrativeKey{}, true), headers)
+	return metadata.NewOutgoingContext(context.WithValue(ctx, administrativeKey{}, time.Time{}), headers)
 }
 
 // selectFailure returns the failure to report after another attempt, or nil if that succeeded. An

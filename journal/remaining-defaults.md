@@ -20,8 +20,8 @@ A node now notes when it learned of each remembered request, and refuses an atte
 It also refuses one whose own ID is evicted after its arrival. No format changes.
 `TestAttemptThatIsHeldThroughTheWholeRequestHistoryIsRefused` and `TestRequestTakesEffectOnceAlsoBeyondTheHistory` cover the two.
 
-One case remains: the held attempt is a retry that began after the first had taken effect, and the history has dropped that request but not all that preceded the retry.
-Keeping IDs by time would close it, but every node gets the whole metadata at each change, and programs create purges at a high rate.
+One case remained: the held attempt is a retry that began after the first had taken effect, and the history has dropped that request but not all that preceded the retry.
+[L804](bugs/L804-administrative-retry-outlasts-the-history.md) has closed it.
 
 ### EXC-39: a put erased an unread embedding before the finalization
 

@@ -12,7 +12,7 @@ check of `max_count`, which later writes could fail. Both clients now retry thes
 
 Release 0.6.0 keeps the request history and drops the job's copy of the ID. That needs no gate: the repeat then starts nothing, and is `NOT_FOUND`.
 
-**What remains.** The history holds 256 job requests. An attempt that arrives after 256 later jobs, and within the 315 s that `Lagbound-Call-Start` allows, starts again.
+The history holds 256 job requests. [L804](L804-administrative-retry-outlasts-the-history.md) covers an attempt that arrives after 256 later jobs.
 
 **Test.** `TestAttemptsWithOneKeyStartOneJob`, and `test_lost_response_starts_one_purge` in Python.
 

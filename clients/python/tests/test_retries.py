@@ -274,6 +274,16 @@ def test_attempts_of_an_administrative_call_share_one_key(proxy: FaultProxy) -> 
     assert keys[0] == keys[1] != keys[-1]
 
 
+def test_retry_of_an_administrative_call_names_its_unknown_attempt(proxy: FaultProxy) -> None:
+    with Client(proxy.address) as proxied:
+        proxied.clear_expiry()
+        proxy.faults = ["overload", "drop_response", "forward"]
+        proxied.clear_expiry()
+    _, dropped, retried = (str(header).split(",") for header in proxy.call_starts[-3:])
+    assert len(dropped) == 1
+    assert retried[1:] == dropped
+
+
 @pytest.mark.parametrize("is_write", [False, True])
 def test_call_tries_every_endpoint_before_it_repeats_one(
     proxy: FaultProxy, cluster: Cluster, monkeypatch: pytest.MonkeyPatch, is_write: bool

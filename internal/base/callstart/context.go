@@ -2,6 +2,7 @@ package callstart
 
 import (
 	"context"
+	"math"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 )
@@ -31,7 +32,9 @@ func CheckStartedAfter(ctx context.Context, milliseconds int64, cause string) er
 }
 
 // IsAfter reports whether the header in ctx proves that its call began at or after milliseconds, a result of ReadClock.
+// If the header has several times on this clock, the earliest counts.
 func IsAfter(ctx context.Context, milliseconds int64) bool {
 	values, _ := ctx.Value(headerKey{}).([]string)
-	return processClock.hasStartBetween(values, milliseconds, ReadClock())
+	return processClock.hasStartBetween(values, milliseconds, ReadClock()) &&
+		!processClock.hasStartBetween(values, math.MinInt64, milliseconds-1)
 }

@@ -166,11 +166,13 @@ class Transport:
         monitored_timeout: float | None = None,
         parse: Parser = decode_json,
         write_start: Instant | None = None,
+        unknown_since: Instant | None = None,
     ) -> dict[str, Any]:
         """Make one attempt of `call`, or raise LagboundError.
 
         With `write_start`, a refusal with a new reading of a node's clock is part of the attempt,
         which then sends the request again, until the deadline. That also ends a slow upload.
+        `unknown_since` is the start of an earlier attempt that may have taken effect.
         """
         started_at = min(write_start.monotonic, call.started_at) if write_start else call.started_at
         deadline, is_mutation = call.deadline, call.state.is_mutation
@@ -188,7 +190,8 @@ class Transport:
                 connect_timeout = call.get_attempt_timeout() if monitored_timeout else timeout
                 connection = endpoint.acquire_connection(connect_timeout)
                 if write_start:
-                    all_headers[CALL_START_HEADER] = readings.format_header(write_start)
+                    starts = filter(None, (write_start, unknown_since))
+                    all_headers[CALL_START_HEADER] = ",".join(map(readings.format_header, starts))
                 status, data, cluster_id, successor_id = endpoint.send_request(
                     connection,
                     request,
@@ -243,6 +246,7 @@ class Transport:
         needs_monitor = not self._has_responded and len(self._endpoints) == 1
         # The key keeps an abandoned attempt from undoing a later call.
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy in _POLICIES_WITH_KEY else None
+        unknown_since = None
         with Call(self, policy, server_timeout or self.timeouts.total + wait, affinity) as call:
             if server_timeout:
                 call.extend_last_attempt()
@@ -259,10 +263,21 @@ class Transport:
                 start = read_clocks() if headers else None
                 try:
                     return self.send_once(
-                        call, method, path, body, timeout, headers, monitored_timeout, parse, start
+                        call,
+                        method,
+                        path,
+                        body,
+                        timeout,
+                        headers,
+                        monitored_timeout,
+                        parse,
+                        start,
+                        unknown_since,
                     )
                 except LagboundError as error:
                     failure = error
+                if isinstance(failure, OutcomeUnknownError):
+                    unknown_since = unknown_since or start
                 needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
                 if not call.wait_for_retry(failure):
                     raise mark_unknown(failure) if call.state.may_be_applied else failure
