@@ -15,5 +15,5 @@ A model tester compared the console with the API in Chromium. Most faults had on
 ## Costs and limits
 
 - A text search with a checked value takes a second request. So does a full page of a search, unless an exact count shows that more records follow.
-- If some words are corrected and the checked values leave no match, the cluster corrects the other words too. The counts of that page may then not predict a click.
+- If some words are corrected and the checked values leave no match, the cluster corrects the other words too. [W805](bugs/W805-console-counts-after-a-correction.md) handles that.
 - The first screenshot showed a Latin line of a Persian title in the direction of its first line. Each line now has its own.

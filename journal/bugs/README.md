@@ -654,6 +654,7 @@
 - [W800: with 4-bit codes, searches missed the first members of a group of over 8,192 near-duplicates](W800-first-members-of-a-large-group.md)
 - [W803: a text query ignored its terms after the 32nd (EXC-73)](W803-terms-after-the-32nd-are-ignored.md)
 - [L804: the retry of an administrative request applied again after 256 others](L804-administrative-retry-outlasts-the-history.md)
+- [W805: after a correction, the console's facet counts did not predict a click](W805-console-counts-after-a-correction.md)
 - [The manual promised a cursor on every full page of a query](full-last-page-has-no-cursor.md)
 - [A restore could finish without delete markers that a recovery had lost](restore-misses-lost-markers.md)
 - [A simulated copy of a disk ran until the heap was full](simulation-copy-outlasts-the-heap.md)

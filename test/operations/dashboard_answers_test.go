@@ -163,6 +163,34 @@ func TestFacetCountsPredictAClick(t *testing.T) {
 	require.Equal(t, "No record that passes the filter has all of the words.", b.getText("#text-notes"))
 }
 
+// W805
+func TestFacetCountsPredictAClickAfterACorrection(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	b.openListings(slices.Concat(repeatListing(9, "black jacket", "ann"), repeatListing(4, "blank jacket", "bo"),
+		repeatListing(2, "jacket", "cy"))...)
+	waitUntil(t, func(collect *assert.CollectT) {
+		b.searchText("jakcet")
+		require.Contains(collect, b.getText("#result-summary"), "15")
+	})
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+	// With the checked seller, only a correction of the word "black" would match.
+	b.searchText("black jakcet")
+	require.Contains(t, b.getText("#result-summary"), "0 found")
+	require.Equal(t, "sellerann9bo", b.getText("#facets"))
+	b.clickAndWait(`#facets input[data-key*="ann"]`)
+	require.Contains(t, b.getText("#result-summary"), "of 9 ")
+	b.clickAndWait(`#facets input[data-key*="ann"]`)
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+
+	// No record has all words, so every word is corrected, with and without a checked value.
+	b.searchText("black unicycle")
+	require.Equal(t, "sellerann9bo4", b.getText("#facets"))
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+	b.clickAndWait(`#facets input[data-key*="ann"]`)
+	require.Equal(t, "sellerann9bo4", b.getText("#facets"))
+}
+
 func TestTextIsShownAsWrittenAndKeywordsUnambiguously(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

@@ -7,19 +7,43 @@ import { parsePage } from "./records.js";
 // The pages of a search end after this many records.
 const MAX_RANKED_COUNT = 1000;
 
-// The cluster chooses between all and any words by the whole filter. That choice is made without the checked
-// values here, so that checking one only narrows the results, to the count beside it.
-async function fetchTextOptions({ path, uncheckedBody }) {
-  if (!uncheckedBody) return {};
+// The cluster chooses the corrections, and between all and any words, by the whole filter. That choice is made without
+// the checked values here, so that checking one only narrows the results, to the count beside it.
+async function fetchInterpretation({ path, uncheckedBody }) {
+  if (!uncheckedBody) return { textOptions: {} };
   const { text_match: match, corrections = {} } = JSON.parse(await callApi(path, uncheckedBody));
-  return { match, typos: Object.keys(corrections).length > 0 };
+  // No narrower filter has a record with all words either, so it gets the same corrections.
+  if (match === "any") return { textOptions: {} };
+  return { textOptions: { match, typos: Object.keys(corrections).length > 0 }, corrections };
+}
+
+const countCorrections = (corrections = {}) => Object.values(corrections).flat().length;
+
+// The cluster adds corrections only if nothing matches without them, and no option limits them to some words.
+const hasAddedCorrections = (page, { corrections }) =>
+  corrections !== undefined && countCorrections(page.corrections) > countCorrections(corrections);
+
+// Returns page as it is without its added corrections. Only a facet with checked values then has matches.
+async function fetchEmptyPage(request, interpretation, page) {
+  const facets = {};
+  let isEstimated = false;
+  for (const [field] of request.selections) {
+    const unchecked = parsePage(await callApi(request.path, request.encodeFacet(interpretation.textOptions, field)));
+    if (hasAddedCorrections(unchecked, interpretation)) continue;
+    facets[field] = unchecked.facets[field];
+    isEstimated ||= Boolean(unchecked.estimated);
+  }
+  const { corrections } = interpretation;
+  return { ...page, records: [], count: 0, next_cursor: undefined, corrections, facets, estimated: isEstimated };
 }
 
 // position has the page's cursor, the number of records before it, the position of the previous page,
-// and the text options of the first page. The result has the response's members and those that follow from them.
+// and the interpretation of the first page. The result has the response's members and those that follow from them.
 export async function fetchPage(request, position) {
-  const textOptions = position.textOptions ?? await fetchTextOptions(request);
-  const page = parsePage(await callApi(request.path, request.encodePage(textOptions, position.cursor)));
+  const interpretation = position.interpretation ?? await fetchInterpretation(request);
+  const { textOptions } = interpretation;
+  let page = parsePage(await callApi(request.path, request.encodePage(textOptions, position.cursor)));
+  if (!request.isHybrid && hasAddedCorrections(page, interpretation)) page = await fetchEmptyPage(request, interpretation, page);
   const end = position.offset + page.records.length;
   const isExact = request.isCounted && !page.estimated;
   // Each full page of a search has a cursor, also the last.
@@ -28,7 +52,7 @@ export async function fetchPage(request, position) {
   return {
     ...page,
     offset: position.offset,
-    next: hasNext && { cursor: page.next_cursor, offset: end, previous: position, textOptions },
+    next: hasNext && { cursor: page.next_cursor, offset: end, previous: position, interpretation },
     isCut: request.isRanked && end >= MAX_RANKED_COUNT && !(isExact && page.count <= end),
   };
 }

@@ -57,13 +57,14 @@ export function buildRequest(allFacets) {
   // The count of a hybrid search omits the records that only the embedding finds.
   const countedFilter = !target ? typedFilter : !text && addConditions(typedFilter, getRankableConditions(likeId, using));
   const baseFilter = countedFilter || typedFilter;
-  const filter = addMembers(baseFilter, Object.fromEntries(selections.map(([field, values]) => [field, { in: values }])));
+  const encodeFilter = (uncheckedField) => addMembers(baseFilter, Object.fromEntries(
+    selections.filter(([field]) => field !== uncheckedField).map(([field, values]) => [field, { in: values }])));
   const isRanked = Boolean(text || target);
   const sizeKey = isRanked ? "k" : "limit";
   const pageSize = getElement("limit").valueAsNumber;
   const consistency = getElement("consistency").value;
-  const encodeBody = (textOptions, options) =>
-    addMembers(`{"filter": ${filter}${embedding ? `, "embedding": ${embedding}` : ""}}`,
+  const encodeBody = (textOptions, options, uncheckedField) =>
+    addMembers(`{"filter": ${encodeFilter(uncheckedField)}${embedding ? `, "embedding": ${embedding}` : ""}}`,
       { text: text ? { query: text, ...textOptions } : undefined, like_id: likeId, using, consistency, ...options });
   // One value more than is shown reveals that there are more.
   const getFacetOptions = () => facets.map(({ field, limit }) => [field, { limit: limit + 1, exclude_own_filter: true }]);
@@ -87,6 +88,11 @@ export function buildRequest(allFacets) {
       sample_size: SAMPLE_SIZE,
       profile: true,
     }),
+    encodeFacet: (textOptions, field) => encodeBody(textOptions, {
+      [sizeKey]: 1,
+      facets: Object.fromEntries(getFacetOptions().filter(([name]) => name === field)),
+      sample_size: SAMPLE_SIZE,
+    }, field),
     encodeNextRecord: (textOptions, cursor) => encodeBody(textOptions, { [sizeKey]: 1, cursor, consistency: "strong" }),
   };
 }
