@@ -14,8 +14,6 @@ const (
 	maxExpectedOverflows = 0.4
 	// attachedRecordBytes is the size of a peerpb.StoredRecord and of its entry in collector.attached.
 	attachedRecordBytes = 176
-	// Records are attached only while less than 1/attachmentBudgetDivisor of the budget is in use.
-	attachmentBudgetDivisor = 2
 )
 
 // attachmentPlan says which records the first scans of a collector return with their candidates, so that most results
@@ -39,13 +37,12 @@ func (c *collector) planAttachments(assignments []routing.Assignment, totalFract
 		startsBarriers: true, totalCount: computeRerankCount(c.resultLimit),
 		ignoresPayload: c.read.ignoresPayload, distanceMetric: uint32(c.read.using.Metric),
 	}
-	size, budget := 0, c.memory.budget
+	size := 0
 	for _, assignment := range assignments {
 		size += typicalRecordBytes * computeAttachedCount(plan.totalCount, sumFractions(assignment.Ranges)/totalFraction)
 	}
 	// The embeddings of the records that the result does not need would take longer to send than a round.
-	if c.read.withEmbedding || size > c.getRoundBytes() || budget.Used()+int64(size) > budget.Limit()/attachmentBudgetDivisor ||
-		c.memory.reserveHeadroom(size) != nil {
+	if c.read.withEmbedding || size > c.getRoundBytes() || !c.hasSpareMemory(size) || c.memory.reserveHeadroom(size) != nil {
 		plan.totalCount = 0
 	}
 	return plan

@@ -52,6 +52,8 @@ type fakeData struct {
 	// countFacet, if not nil, answers a request for one facet in place of realIndex.
 	countFacet func(*fakeServer, *peerpb.Facet) *peerpb.FacetCounts
 
+	// callDelay is the duration of each call.
+	callDelay time.Duration
 	// searchDelay is how long a search waits for its index.
 	searchDelay time.Duration
 	// omitsCopies makes an approximate search take candidates at one distance for copies.
@@ -157,6 +159,11 @@ type fakeServer struct {
 // serveCall runs handle under the lock, with the injected faults.
 func serveCall[T any](ctx context.Context, s *fakeServer, message any, handle func(*T)) (*T, error) {
 	s.data.mutex.Lock()
+	if delay := s.data.callDelay; delay > 0 {
+		s.data.mutex.Unlock()
+		time.Sleep(delay)
+		s.data.mutex.Lock()
+	}
 	call := fakeCall{s.node, message}
 	s.data.calls = append(s.data.calls, call)
 	if s.data.beforeCall != nil {

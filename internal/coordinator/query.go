@@ -91,14 +91,13 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	response.MissingShards, err = session.runWithText(ctx, &query.Selection,
 		func(ctx context.Context, assignments []routing.Assignment) error {
 			selection, err := session.resolveTextFilter(ctx, assignments, &query.Selection,
-				func(selection *request.Selection) (bool, error) {
+				func(selection *request.Selection) (_ bool, err error) {
 					page = session.newQueryCollector(query, selection, message.WithEmbedding)
-					err := page.collect(ctx, assignments)
+					summary, err = session.summarizeMatches(ctx, assignments, selection, &query.Summary,
+						func() error { return page.collect(ctx, assignments) })
 					return len(page.hits) > 0, err
 				})
-			if resolved.Selection = *selection; err == nil {
-				summary, err = session.summarizePage(ctx, assignments, selection, &query.Summary)
-			}
+			resolved.Selection = *selection
 			return err
 		})
 	if err != nil {
