@@ -10,7 +10,7 @@ import (
 
 // attachmentTimeout bounds the wait of a finished scan for its barriers. The result may need none of this node's
 // records, and then does not depend on the shard's leader.
-const attachmentTimeout = 20 * time.Millisecond
+const attachmentTimeout = 50 * time.Millisecond
 
 // attachRecords returns the records that the attachment of scope asks for, or the first of them. It modifies read,
 // which has the keys of all candidates. An error only omits the records: a Read reports it if the result needs them.
