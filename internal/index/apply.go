@@ -79,10 +79,7 @@ func (x *Index) ApplyOverlapped(changes []Change, overlap Overlap) error {
 	err := x.beginUpdates()
 	if err == nil {
 		b.classifyWrites()
-		for rest := b.prepared; err == nil && len(rest) > 0; {
-			rest, err = x.prepareAndWrite(rest)
-		}
-		err = errors.Join(err, x.writeDirectRows())
+		x.runWithSideTasks(func() { err = x.applyWrites() })
 	}
 	if err == nil {
 		b.finishPreparing()
@@ -94,6 +91,32 @@ func (x *Index) ApplyOverlapped(changes []Change, overlap Overlap) error {
 		err = errors.Join(err, update.Finish())
 	}
 	return err
+}
+
+func (x *Index) applyWrites() (err error) {
+	for rest := x.batch.prepared; err == nil && len(rest) > 0; {
+		rest, err = x.prepareAndWrite(rest)
+	}
+	return errors.Join(err, x.writeDirectRows())
+}
+
+// runWithSideTasks calls work, and the tasks of each component.SideWorker.
+func (x *Index) runWithSideTasks(work func()) {
+	var sideTasks []func()
+	for _, update := range x.batch.updates {
+		if worker, ok := update.(component.SideWorker); ok {
+			sideTasks = append(sideTasks, worker.ListSideTasks()...)
+		}
+	}
+	if len(sideTasks) > 0 && x.config.Workers > 1 && len(x.batch.all) >= minOverlappedChanges {
+		tasks := append([]func(){work}, sideTasks...)
+		concurrent.RunParallelForwardingPanic(len(tasks), func(index int) { tasks[index]() })
+		return
+	}
+	for _, task := range sideTasks {
+		task()
+	}
+	work()
 }
 
 func (x *Index) resetBatch() {

@@ -137,3 +137,10 @@ type Maintainer interface {
 	// Maintain does that work beside the first Prepare of a large batch. Otherwise it is left to Finish.
 	Maintain() error
 }
+
+// SideWorker is an Update with work that depends on no row of its batch.
+type SideWorker interface {
+	// ListSideTasks follows BeginUpdate. The tasks run beside all other methods but Finish, or in their order before
+	// those. Prepare may wait for them. They may run only urgent loops on the worker pool.
+	ListSideTasks() []func()
+}

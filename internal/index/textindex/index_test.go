@@ -50,6 +50,11 @@ func TestIndexFollowsAModel(t *testing.T) {
 		stats := m.index.GetStats()
 		assert.Zero(t, stats.DeletedDocumentCount)
 		assert.Len(t, m.countFrequencies(), stats.TermCount)
+		var referenceCount int64
+		for _, bucket := range m.index.dictionary.GetHistogram() {
+			referenceCount += bucket.ReferenceCount
+		}
+		assert.EqualValues(t, stats.PostingCount, referenceCount)
 		budget := m.index.config.Budget
 		assert.Equal(t, budget.Used(),
 			stats.SegmentBytes+stats.DictionaryBytes+EstimateFixedBytes(budget.Limit(), modelIDLimit, 0))
@@ -149,6 +154,24 @@ func TestFewLargeDeletedDocumentsAreReclaimed(t *testing.T) {
 	require.NoError(t, f.applyChanges(append(changes, change{id: 0})))
 	f.finishMerges()
 	assert.Equal(t, 1, f.index.GetStats().TermCount)
+}
+
+func TestMergeThatDropsManyTermsReleasesThemAll(t *testing.T) {
+	const documentCount, termsPerDocument = 100, 1000
+	f := newFixture(t, documentCount, 1<<30, listingLengths)
+	var creates, deletes []change
+	for id := range uint32(documentCount) {
+		var text strings.Builder
+		for i := range uint32(termsPerDocument) {
+			fmt.Fprint(&text, id*termsPerDocument+i, " ")
+		}
+		creates, deletes = append(creates, change{id: id, document: newTitle("%s", &text)}), append(deletes, change{id: id})
+	}
+	require.NoError(t, f.applyChanges(creates))
+	f.finishMerges()
+	require.NoError(t, f.applyChanges(deletes[1:]))
+	f.finishMerges()
+	assert.Equal(t, termsPerDocument, f.index.GetStats().TermCount)
 }
 
 func TestBoostBoundsSkipOldSegmentsUntilAnEdit(t *testing.T) {

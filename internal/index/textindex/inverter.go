@@ -2,6 +2,7 @@ package textindex
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -20,6 +21,7 @@ type inverter struct {
 	termIDs, listEnds []uint32
 	// sortedTerms has a term's key in the high half of each element, and its index in the low half.
 	sortedTerms []uint64
+	bucketEnds  []uint32
 	documents   []uint16
 	impacts     []uint8
 }
@@ -69,12 +71,32 @@ func (v *inverter) buildSegment(x *Index) (*segment, error) {
 	return x.wrapSegment(builder.Finish(), shape.PostingCount), nil
 }
 
+// sortTerms distributes the terms by the high bits of their keys, which are nearly uniform, and sorts each bucket.
 func (v *inverter) sortTerms() {
-	v.sortedTerms = resizeSlice(v.sortedTerms, len(v.termIDs))
-	for i, id := range v.termIDs {
-		v.sortedTerms[i] = uint64(postings.ComputeTermKey(id))<<32 | uint64(i)
+	bucketBits := bits.Len(uint(len(v.termIDs)))
+	sorted, ends := resizeSlice(v.sortedTerms, len(v.termIDs)), resizeSlice(v.bucketEnds, 1<<bucketBits)
+	getBucket := func(key uint32) *uint32 { return &ends[uint64(key)>>(32-bucketBits)] }
+	clear(ends)
+	for _, id := range v.termIDs {
+		*getBucket(postings.ComputeTermKey(id))++
 	}
-	slices.Sort(v.sortedTerms)
+	var start uint32
+	for i, count := range ends {
+		ends[i], start = start, start+count
+	}
+	for i, id := range v.termIDs {
+		key := postings.ComputeTermKey(id)
+		end := getBucket(key)
+		sorted[*end], *end = uint64(key)<<32|uint64(i), *end+1
+	}
+	start = 0
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.Sort(sorted[start:end])
+		}
+		start = end
+	}
+	v.sortedTerms, v.bucketEnds = sorted, ends
 }
 
 // countPostings stores the length of each list in listEnds.

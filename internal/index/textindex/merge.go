@@ -71,7 +71,6 @@ func (x *Index) finishMerge() error {
 	x.merge = nil
 	defer x.pool.EndMerge()
 	lists := finished.merger.Finish()
-	visitTermIDs(lists, x.dictionary.RetainIDs)
 	merged := x.wrapSegment(lists, finished.postingCount)
 	defer x.releaseSegment(merged)
 	err := x.config.Table.RunExclusive(func() error {
@@ -79,7 +78,17 @@ func (x *Index) finishMerge() error {
 		x.replaceSegments(finished.sources, merged)
 		return nil
 	})
-	if err == nil {
+	// The result takes over the references of its sources, unless a checkpoint still needs the terms of one.
+	isPinned := func(source *segment) bool { return source.referenceCount.Load() > 1 }
+	dropped := finished.merger.GetDroppedPostings()
+	if err == nil && !dropped.IsTruncated && !slices.ContainsFunc(finished.sources, isPinned) {
+		x.dictionary.ReleaseIDs(dropped.TermIDs, dropped.Counts)
+		for _, source := range finished.sources {
+			x.closeSegment(source)
+		}
+		return nil
+	}
+	if visitTermIDs(lists, x.dictionary.RetainIDs); err == nil {
 		for _, source := range finished.sources {
 			x.releaseSegment(source)
 		}

@@ -30,7 +30,7 @@ func (x *Index) EstimateRebuiltBytes(budgetBytes int64, documentRatio float64) i
 	for _, bucket := range histogram {
 		postingCount += bucket.ReferenceCount
 	}
-	// The histogram includes the postings of deleted documents, and of a merge's result beside those of its sources.
+	// The histogram includes the postings of deleted documents, and of merged segments that a checkpoint still holds.
 	liveRatio := min(1, float64(stats.PostingCount)/float64(max(1, postingCount)))
 	sampleRatio, growthRatio := liveRatio*min(1, documentRatio), max(1, documentRatio)
 	var classes [len(termdict.Histogram{})]termClass

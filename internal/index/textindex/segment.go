@@ -45,9 +45,14 @@ func (x *Index) wrapSegment(lists *postings.Segment, postingCount int) *segment 
 func (x *Index) releaseSegment(released *segment) {
 	if released.referenceCount.Add(-1) == 0 {
 		visitTermIDs(released.Segment, x.dictionary.ReleaseIDs)
-		released.Close()
-		x.openSegmentCount.Add(-1)
+		x.closeSegment(released)
 	}
+}
+
+// closeSegment frees a segment whose postings no longer hold references to their terms.
+func (x *Index) closeSegment(closed *segment) {
+	closed.Close()
+	x.openSegmentCount.Add(-1)
 }
 
 // visitTermIDs passes the terms of lists and their numbers of postings, in chunks.

@@ -2,6 +2,7 @@ package textindex
 
 import (
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/memory"
@@ -36,6 +37,9 @@ func (x *Index) GetStats() Stats {
 	stats.TermCount, stats.DictionaryBytes = x.dictionary.GetStats()
 	return stats
 }
+
+// GetWaitTime returns the total time for which Prepare and RunMergeStep have waited for the dictionary. It needs no lock.
+func (x *Index) GetWaitTime() time.Duration { return x.dictionary.GetWaitTime() }
 
 // GetGarbagePercent returns the share of deleted documents, as RunMergeStep compares it with its argument.
 func (s Stats) GetGarbagePercent() float64 {

@@ -11,6 +11,9 @@ const MaxMergeSources = 64
 // listWork is the cost of reading a list besides its postings, in postings.
 const listWork = 16
 
+// maxDroppedTerms bounds DroppedPostings to 512 KiB of the Go heap.
+const maxDroppedTerms = 1 << 16
+
 type mergeSource struct {
 	segment    *Segment
 	entryIndex int
@@ -27,6 +30,20 @@ type Merger struct {
 	keys                []uint32
 	documents, expanded []uint16
 	impacts             []uint8
+	dropped             DroppedPostings
+}
+
+// DroppedPostings counts, for each term that has any, the postings of the sources that a merge has omitted.
+type DroppedPostings struct {
+	TermIDs, Counts []uint32
+	// IsTruncated says that there were over maxDroppedTerms.
+	IsTruncated bool
+}
+
+func (d *DroppedPostings) addTerm(termID uint32, count int) {
+	if d.IsTruncated = len(d.TermIDs) == maxDroppedTerms; !d.IsTruncated {
+		d.TermIDs, d.Counts = append(d.TermIDs, termID), append(d.Counts, uint32(count))
+	}
 }
 
 // NewMerger selects the documents that are live now, so it must exclude SetRow. shape must cover them.
@@ -72,22 +89,28 @@ func (m *Merger) mergeTerm(key uint32) (work int) {
 		sourceMask |= uint64(toInt(sourceKey == key)) << (i % MaxMergeSources)
 	}
 	var entry *Entry
-	count := 0
+	count, sourceCount := 0, 0
 	for ; sourceMask != 0; sourceMask &= sourceMask - 1 {
 		i := bits.TrailingZeros64(sourceMask)
 		source := &m.sources[i]
 		entry = &source.segment.entries[source.entryIndex]
 		documents, impacts := source.segment.ReadPostings(entry, &m.expanded)
 		count += renumberPostings(m.documents[count:], m.impacts[count:], documents, impacts, source.newDocuments)
-		work += listWork + len(documents)
+		work, sourceCount = work+listWork+len(documents), sourceCount+len(documents)
 		source.entryIndex++
 		m.keys[i] = source.segment.entries[source.entryIndex].key
 	}
 	if count > 0 {
 		m.builder.AppendList(entry.GetTermID(), m.documents[:count], m.impacts[:count])
 	}
+	if count < sourceCount {
+		m.dropped.addTerm(entry.GetTermID(), sourceCount-count)
+	}
 	return work
 }
+
+// GetDroppedPostings follows the last MergeLists.
+func (m *Merger) GetDroppedPostings() DroppedPostings { return m.dropped }
 
 // renumberPostings stores each posting unconditionally, to avoid a branch, so the outputs need one spare element.
 func renumberPostings(outputDocuments []uint16, outputImpacts []uint8,

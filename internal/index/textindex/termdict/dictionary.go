@@ -9,6 +9,8 @@ import (
 	"bytes"
 	"math"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/lagbound/lagbound/internal/base/invariant"
@@ -30,7 +32,9 @@ type termState struct{ pageNumber, referenceCount uint32 }
 
 // Dictionary is safe for concurrent use. A term has at most 100 bytes.
 type Dictionary struct {
-	mutex     sync.RWMutex
+	mutex sync.RWMutex
+	// waitTime holds the result of GetWaitTime.
+	waitTime  atomic.Int64
 	pages     *memory.Array[page]
 	directory []pageReference
 	terms     *memory.Array[termState]
@@ -58,7 +62,7 @@ func New(budget *memory.Budget) (*Dictionary, error) {
 		terms.Close()
 		return nil, err
 	}
-	return &Dictionary{pages: pages, terms: terms}, nil
+	return &Dictionary{pages: pages, terms: terms, cache: newIDCache(budget.Limit())}, nil
 }
 
 // Close releases the dictionary's memory.
@@ -92,11 +96,18 @@ func (d *Dictionary) GetIDLimit() int {
 	return d.ids.GetLimit()
 }
 
+// GetWaitTime returns the total time for which changes of references have waited for other calls.
+func (d *Dictionary) GetWaitTime() time.Duration { return time.Duration(d.waitTime.Load()) }
+
 // runLocked calls step for each index below count, until it fails. It returns the number of successful calls.
 // It first calls load for a group of indexes, which reads what step will need, so that their cache misses overlap.
 func (d *Dictionary) runLocked(count int, load func(start, end int), step func(index int) error) (doneCount int, err error) {
 	runGroup := func(end int) {
-		d.mutex.Lock()
+		if !d.mutex.TryLock() {
+			start := time.Now()
+			d.mutex.Lock()
+			d.waitTime.Add(int64(time.Since(start)))
+		}
 		defer d.mutex.Unlock()
 		for load(doneCount, end); doneCount < end; doneCount++ {
 			if err = step(doneCount); err != nil {
@@ -142,20 +153,14 @@ func (d *Dictionary) AcquireTerms(getTerm func(index int) []byte, ids []uint32) 
 // AcquireCountedTerms is AcquireTerms with the number of references to each term. In this and the following methods,
 // a nil counts stands for one reference to each.
 func (d *Dictionary) AcquireCountedTerms(getTerm func(index int) []byte, ids, counts []uint32) error {
-	var entries [termsPerLock]*cacheEntry
-	var keys [termsPerLock]cacheKey
-	loadEntries := func(start, end int) {
-		for i := range end - start {
-			entries[i], keys[i] = d.cache.locateEntry(getTerm(start + i))
-		}
-		var sum uint32
-		for _, entry := range entries[:end-start] {
-			sum += d.terms.Items[entry.id].referenceCount
-		}
-		d.loadedSum = sum
+	findGroup := func(start, end int) {
+		d.findIDs(func(index int) []byte { return getTerm(start + index) }, ids[start:end])
 	}
-	acquiredCount, err := d.runLocked(len(ids), loadEntries, func(i int) (err error) {
-		if ids[i], err = d.findOrAddTerm(getTerm(i), entries[i%termsPerLock], keys[i%termsPerLock]); err == nil {
+	acquiredCount, err := d.runLocked(len(ids), findGroup, func(i int) (err error) {
+		if ids[i] == noID {
+			ids[i], err = d.findOrAddTerm(getTerm(i))
+		}
+		if err == nil {
 			d.addReferences(&d.terms.Items[ids[i]], getCount(counts, i))
 		}
 		return err
@@ -166,15 +171,10 @@ func (d *Dictionary) AcquireCountedTerms(getTerm func(index int) []byte, ids, co
 	return err
 }
 
-func (d *Dictionary) findOrAddTerm(term []byte, cached *cacheEntry, key cacheKey) (id uint32, err error) {
-	if cached.key == key && key != (cacheKey{}) {
-		return cached.id, nil
-	}
+func (d *Dictionary) findOrAddTerm(term []byte) (id uint32, err error) {
 	at, isPresent := d.findPosition(term)
 	if isPresent {
-		id = d.getID(at)
-		*cached = cacheEntry{key, id}
-		return id, nil
+		return d.getID(at), nil
 	}
 	id = d.ids.Allocate()
 	if err = d.insertTerm(at, term, id); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -87,7 +88,14 @@ type Component struct {
 	index       *textindex.Index
 	meter       admission.Meter
 	// hasMergeWork is false once a step of a merge has found nothing to do.
-	hasMergeWork  atomic.Bool
+	hasMergeWork atomic.Bool
+	// mergeMutex serializes the steps of a batch and those of a sweep beside it.
+	mergeMutex sync.Mutex
+	// The next batch runs up to owedStepCount steps of merges, and meters their time with its own text.
+	owedStepCount                 int
+	unmeteredMergeTime            time.Duration
+	analysisYielder, mergeYielder concurrent.Yielder
+
 	loadedSection string
 	// initialChangeCount is added to the index's.
 	initialChangeCount uint64

@@ -69,3 +69,12 @@ func (f *fixture) putRecords(first, end, priceOffset int, changesText bool) {
 	}
 	require.NoError(f.t, f.index.Apply(changes))
 }
+
+// finishMerges runs the merges that an idle builder would.
+func (f *fixture) finishMerges() {
+	for hasWorked := true; hasWorked; {
+		var err error
+		hasWorked, err = f.index.RunTask(component.FillCache)
+		require.NoError(f.t, err)
+	}
+}

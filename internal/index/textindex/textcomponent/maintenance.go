@@ -18,11 +18,18 @@ const urgentGarbagePercent = 1
 // runMergeSteps runs at least one step, and more until there is no work or shouldStop reports true.
 func (c *Component) runMergeSteps(maxGarbagePercent int, shouldStop func() bool) (mayHaveWork bool, err error) {
 	for {
-		mayHaveWork, err = c.index.RunMergeStep(maxGarbagePercent)
-		if c.hasMergeWork.Store(mayHaveWork); !mayHaveWork || err != nil || shouldStop() {
+		if mayHaveWork, err = c.runMergeStep(maxGarbagePercent); !mayHaveWork || err != nil || shouldStop() {
 			return mayHaveWork, err
 		}
 	}
+}
+
+func (c *Component) runMergeStep(maxGarbagePercent int) (mayHaveWork bool, err error) {
+	c.mergeMutex.Lock()
+	defer c.mergeMutex.Unlock()
+	mayHaveWork, err = c.index.RunMergeStep(maxGarbagePercent)
+	c.hasMergeWork.Store(mayHaveWork)
+	return mayHaveWork, err
 }
 
 // Sweep implements component.Component.
@@ -34,16 +41,17 @@ func (c *Component) Sweep(maxDuration time.Duration, shouldStop func() bool) (is
 	return !mayHaveWork && err == nil || errors.Is(err, rowtable.ErrClosed)
 }
 
-// RunTask implements component.Structure.
+// RunTask implements component.Structure. Merges that no batch has paid for use the builder's spare time. As a sweep,
+// they would make the graphs repair a few tombstones at the cost of many.
 func (c *Component) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err error) {
-	if task != component.CompactValues {
+	if task != component.CompactValues && (task != component.FillCache || !c.hasMergeWork.Load()) {
 		return false, nil
 	}
 	maxGarbagePercent := textindex.MaxGarbagePercent
 	if isUrgent {
 		maxGarbagePercent = urgentGarbagePercent
 	}
-	hasWorked, err = c.runMergeSteps(maxGarbagePercent, func() bool { return true })
+	hasWorked, err = c.runMergeStep(maxGarbagePercent)
 	return hasWorked, ignoreExhaustion(err)
 }
 
@@ -57,7 +65,7 @@ func ignoreExhaustion(err error) error {
 
 // GetStats implements component.Component. Its tombstones are the deleted documents beyond those that may remain.
 func (c *Component) GetStats(*capacity.Model) component.Stats {
-	stats, result := c.index.GetStats(), component.Stats{SpareSlotCount: math.MaxInt32, SweepInProgress: c.hasMergeWork.Load()}
+	stats, result := c.index.GetStats(), component.Stats{SpareSlotCount: math.MaxInt32}
 	if percent := stats.GetGarbagePercent(); percent > textindex.MaxGarbagePercent {
 		result.TombstoneCount = int(math.Ceil(float64(stats.DeletedDocumentCount) * (1 - textindex.MaxGarbagePercent/percent)))
 	}

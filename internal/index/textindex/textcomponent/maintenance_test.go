@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/index"
+	"github.com/lagbound/lagbound/internal/index/component"
 	"github.com/lagbound/lagbound/internal/index/itemlog"
 	"github.com/lagbound/lagbound/internal/index/textindex"
 )
@@ -27,6 +28,24 @@ func TestEditsPayForTheirMergesWithoutASweep(t *testing.T) {
 			require.Less(t, stats.SegmentCount, 64)
 		}
 	}
+}
+
+func TestMergesRunBesideTheNextBatchOrInSpareTimeAndStartNoSweep(t *testing.T) {
+	f := newFixture(t)
+	countSegments := func() int { return f.text.GetIndex().GetStats().SegmentCount }
+	f.putRecords(0, 8000, 0, true)
+	require.Greater(t, countSegments(), 16)
+	f.putRecords(0, 200, 7, false)
+	require.Less(t, countSegments(), 8)
+
+	f.putRecords(8000, 40_000, 0, true)
+	hasWorked, err := f.index.RunTask(component.FillCache)
+	require.NoError(t, err)
+	require.True(t, hasWorked)
+	require.Greater(t, countSegments(), 16, "a merge is in progress")
+	require.False(t, f.index.GetStats().SweepInProgress)
+	f.finishMerges()
+	require.Less(t, countSegments(), 8)
 }
 
 func TestPriceEditsAndReplaysChangeNoDocument(t *testing.T) {

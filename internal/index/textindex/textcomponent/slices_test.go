@@ -82,6 +82,7 @@ func TestEveryTextReadLimitsTheCostlyRowsOfASlice(t *testing.T) {
 	const rowNanoseconds, maxRowCount = 50_000, 11 + 128
 	f := newFixture(t)
 	f.putRecords(0, 12_000, 0, true)
+	f.finishMerges()
 	queries := []textquery.Query{frequentTermQuery, {Clauses: []textquery.Clause{{{{Text: "w9", Weight: 1}}}}}}
 	for range 3 {
 		queries = append(queries, generateQuery(f.random))
