@@ -17,11 +17,13 @@ import (
 
 const (
 	// A message gets a worker for each workPerWorker that its calls are expected to take.
-	workPerWorker = time.Millisecond
-	// Once no call of a message has finished for batchStallTimeout, the finished ones are answered, and each
-	// waiting one gets a worker. No response waits longer than maxResponseDelay for others.
-	batchStallTimeout = 4 * time.Millisecond
-	maxResponseDelay  = 16 * time.Millisecond
+	workPerWorker = 250 * time.Microsecond
+	// Once no call of a message has finished for its stall timeout, the finished ones are answered, and each
+	// waiting one gets a worker. The timeout grows with the number of calls, which only a load makes large.
+	stallTimeoutPerCall              = 250 * time.Microsecond
+	minStallTimeout, maxStallTimeout = time.Millisecond, 4 * time.Millisecond
+	// No response waits for others longer than maxResponseStallCount timeouts.
+	maxResponseStallCount = 4
 	// Each call moves the mean duration of its method by 1/durationSampleWeight of the difference.
 	durationSampleWeight = 16
 )
@@ -78,7 +80,7 @@ func (s *callServer) startBatch(ctx context.Context, id uint64, message wire.Dec
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(calls) > 1 {
-		b.timer = time.AfterFunc(batchStallTimeout, b.checkProgress)
+		b.timer = time.AfterFunc(b.getStallTimeout(), b.checkProgress)
 	}
 	b.startWorkersLocked(max(1, min(int(expectedWork/workPerWorker), runtime.GOMAXPROCS(0)*7/8)))
 	return nil
@@ -137,7 +139,7 @@ func (b *inboundBatch) runCall(ctx context.Context, cancel context.CancelFunc, i
 		response, err := b.server.transport.invokeMethod(ctx, call.method, call.request)
 		if call.method != nil {
 			mean := call.method.meanDuration.Load()
-			call.method.meanDuration.Store(mean + (int64(min(time.Since(start), batchStallTimeout))-mean)/durationSampleWeight)
+			call.method.meanDuration.Store(mean + (int64(min(time.Since(start), maxStallTimeout))-mean)/durationSampleWeight)
 		}
 		b.addResponse(index, response, err)
 	}
@@ -199,6 +201,10 @@ func (b *inboundBatch) finishLocked() {
 	b.release()
 }
 
+func (b *inboundBatch) getStallTimeout() time.Duration {
+	return min(max(time.Duration(len(b.calls))*stallTimeoutPerCall, minStallTimeout), maxStallTimeout)
+}
+
 // checkProgress keeps a slow call from delaying the others.
 func (b *inboundBatch) checkProgress() {
 	b.mutex.Lock()
@@ -206,13 +212,14 @@ func (b *inboundBatch) checkProgress() {
 	if b.finishedCount == len(b.calls) {
 		return
 	}
-	delay := batchStallTimeout - time.Since(b.lastProgress)
-	if delay <= 0 || time.Since(b.heldSince) >= maxResponseDelay-batchStallTimeout {
+	timeout := b.getStallTimeout()
+	delay := timeout - time.Since(b.lastProgress)
+	if delay <= 0 || time.Since(b.heldSince) >= (maxResponseStallCount-1)*timeout {
 		b.flushLocked()
 	}
 	if delay <= 0 {
 		b.startWorkersLocked(len(b.calls))
-		delay = batchStallTimeout
+		delay = timeout
 	}
 	if b.responses != nil || b.finishedCount < len(b.calls)-1 {
 		b.timer.Reset(delay)
