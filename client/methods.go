@@ -9,16 +9,22 @@ import (
 // readPolicy hedges and retries freely.
 var readPolicy, indexQueryPolicy = callPolicy{}, callPolicy{findEndpoint: (*router).findCoordinator}
 
-var keyReadPolicy = callPolicy{findEndpoint: (*router).findRandomLeader}
+func newKeyReadPolicy(ids ...string) callPolicy {
+	if len(ids) != 1 {
+		return callPolicy{findEndpoint: (*router).findRandomLeader}
+	}
+	id := ids[0]
+	return callPolicy{findEndpoint: func(r *router) *endpoint { return r.findKeyReader(id) }}
+}
 
 // Get reads one record, linearizably. It fails with NotFound if the record is absent.
 func (c *Client) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
-	return call(ctx, c, keyReadPolicy, lagboundv1.LagboundClient.Get, request)
+	return call(ctx, c, newKeyReadPolicy(request.GetId()), lagboundv1.LagboundClient.Get, request)
 }
 
 // Read reads up to 1,000 records, each linearizably.
 func (c *Client) Read(ctx context.Context, request *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
-	response, err := call(ctx, c, keyReadPolicy, lagboundv1.LagboundClient.Read, request)
+	response, err := call(ctx, c, newKeyReadPolicy(request.GetIds()...), lagboundv1.LagboundClient.Read, request)
 	for _, result := range response.GetRecords() {
 		markUnreadEmbeddings(request.GetWithEmbedding(), result.GetRecord())
 	}

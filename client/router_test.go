@@ -17,7 +17,10 @@ func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
 	store.routes = []*lagboundv1.Route{{GrpcAddress: first.address}, {FirstHash: 1 << 63, GrpcAddress: second.address}}
 	store.turnDuration = turnDuration
 	client := newTestClient(t, Config{}, second.address, first.address)
-	require.Eventually(t, func() bool { return client.router.findCoordinator() != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, isKnown := client.router.getClock().GetTurn(readClock())
+		return client.router.findCoordinator() != nil && isKnown
+	}, time.Minute, time.Millisecond)
 	require.Equal(t, first.address, client.router.findCoordinator().address)
 
 	client.pool.configured[1].markDown()
@@ -31,9 +34,17 @@ func TestKeyReadsOfALargeClusterGoToAllLeaders(t *testing.T) {
 	store.turnDuration = time.Hour
 	client := newTestClient(t, Config{}, seed.address)
 	for _, expected := range []string{other.address, seed.address} {
-		isChosen := func() bool { return client.routeAttempt(keyReadPolicy, nil).address == expected }
+		isChosen := func() bool { return client.routeAttempt(newKeyReadPolicy("a", "b"), nil).address == expected }
 		require.Eventually(t, isChosen, time.Minute, time.Millisecond)
 	}
+	leader := client.router.getShards(time.Hour).findLeader("a")
+	for range 20 {
+		require.Same(t, leader, client.routeAttempt(newKeyReadPolicy("a"), nil))
+	}
+	for range cap(leader.readSlots) / 2 {
+		leader.readSlots <- struct{}{}
+	}
+	require.Eventually(t, func() bool { return client.router.findKeyReader("a") != leader }, time.Minute, time.Millisecond)
 }
 
 func TestQueriesSpreadOverTheUsableLeadersWithoutBatches(t *testing.T) {
