@@ -40,7 +40,7 @@ func (f *fixture) searchConcurrently(search func() (*lagboundv1.SearchResponse, 
 	})
 }
 
-func TestQueriesWaitOnlyWhileTheNodesAreSaturated(t *testing.T) {
+func TestQueriesWaitOnlyAsLongAsTheLoadRequires(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 15)
@@ -50,19 +50,21 @@ func TestQueriesWaitOnlyWhileTheNodesAreSaturated(t *testing.T) {
 		}
 		for _, test := range []struct {
 			processorUse   float32
+			queryRate      float32
 			expectedTurnUs uint32
-		}{{0.5, 1}, {0.95, 12_000}, {0.5, 1}} {
-			f.applyLoad(&peerpb.NodeLoad{ProcessorUse: test.processorUse, QueryRate: 1000}, f.Coordinator)
+			maxWait        time.Duration
+		}{{0.5, 50, 1, 0}, {0.95, 1000, 12_000, time.Second}, {0.5, 1000, 3000, 2 * time.Millisecond}, {0.5, 50, 1, 0}} {
+			f.applyLoad(&peerpb.NodeLoad{ProcessorUse: test.processorUse, QueryRate: test.queryRate}, f.Coordinator)
 			routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
 			require.NoError(t, err)
 			require.Equal(t, test.expectedTurnUs, routes.GetQueryTurnUs())
 			start, batchedCount, forwardedCount := time.Now(), f.countBatchedCalls(), f.forwardedCount.Load()
 			f.searchConcurrently(search, listIDs(0, 10))
+			require.LessOrEqual(t, time.Since(start), test.maxWait)
 			if test.expectedTurnUs > 1 {
 				require.Greater(t, f.countBatchedCalls(), batchedCount)
 				continue
 			}
-			require.Zero(t, time.Since(start))
 			require.Equal(t, batchedCount, f.countBatchedCalls())
 			require.Equal(t, forwardedCount, f.forwardedCount.Load())
 		}

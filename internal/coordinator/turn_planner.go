@@ -24,7 +24,7 @@ const (
 	// Turns grow from highProcessorUse on, and shrink below lowProcessorUse.
 	highProcessorUse, lowProcessorUse = 0.85, 0.6
 	// A turn shrinks once it has been needless for minHoldTime, in which the clients have learned of the last change.
-	// If batches have to return within relapseWindow of their end, they next stay holdTimeFactor times as long.
+	// If it has to grow again within relapseWindow, it next stays holdTimeFactor times as long.
 	minHoldTime, maxHoldTime, relapseWindow = 2 * time.Second, 512 * time.Second, 10 * time.Second
 	holdTimeFactor                          = 4
 )
@@ -60,21 +60,24 @@ func computeClusterLoad(reports nodeReports) (load clusterLoad) {
 	return load
 }
 
-func (l clusterLoad) computeBatchSize(turnDuration time.Duration) float64 {
-	return l.queryRate * turnDuration.Seconds()
+// isBatchFull reports whether turns of duration have enough queries. Turns up to current, which are in use, need half.
+func (l clusterLoad) isBatchFull(duration, current time.Duration) bool {
+	batchSize := l.queryRate * duration.Seconds()
+	return batchSize >= minBatchSize || duration <= current && batchSize >= minBatchSize/2
 }
 
 // turnPlanner chooses the shortest turn with which processors and network keep up. A batch makes its queries wait
 // in order to save packets, which pays only where they would otherwise wait in queues. No input grows with the turn.
+// The batches of minTurnDuration cost so little that they need no other cause than enough queries.
 type turnPlanner struct {
 	mutex sync.Mutex
 	// duration is 0 while there are no batches.
 	duration time.Duration
-	// neededAt is when duration last changed, or was found necessary.
-	neededAt time.Time
-	// The shortest turn stays for holdTime, unless the rate falls well below overloadRate, at which batches began.
-	holdTime     time.Duration
-	overloadRate float64
+	// neededAt is when duration last changed, or was found necessary. shrunkAt is zero once it has grown since.
+	neededAt, shrunkAt time.Time
+	// failedDuration was last found too short, at failedRate. At about that rate, it returns only after holdTime.
+	failedDuration, holdTime time.Duration
+	failedRate               float64
 }
 
 func (p *turnPlanner) getDuration() time.Duration {
@@ -87,7 +90,7 @@ func (p *turnPlanner) getDuration() time.Duration {
 func (p *turnPlanner) adoptDuration(now time.Time, duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.duration, p.neededAt, p.holdTime = duration, now, minHoldTime
+	p.duration, p.neededAt = duration, now
 }
 
 // update takes about one load a second, and reports whether the duration has changed.
@@ -95,41 +98,46 @@ func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	longer := min(max(2*p.duration, minTurnDuration), maxTurnDuration)
-	for longer < maxTurnDuration && load.computeBatchSize(longer) < minBatchSize {
+	for longer < maxTurnDuration && !load.isBatchFull(longer, 0) {
 		longer = min(2*longer, maxTurnDuration)
 	}
-	previous, needlessTime := p.duration, now.Sub(p.neededAt)
-	hasQueries := load.computeBatchSize(p.duration) >= minBatchSize/2
+	shorter := p.duration / 2
+	if shorter < minTurnDuration || !load.isBatchFull(shorter, p.duration) {
+		shorter = 0
+	}
+	holdTime := minHoldTime
+	if shorter <= p.failedDuration && load.queryRate >= p.failedRate*2/3 {
+		holdTime = max(holdTime, p.holdTime)
+	}
+	isOverloaded := load.processorUse >= highProcessorUse || load.queueDelay >= longer
+	isBusy := load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2
+	previous := p.duration
 	switch {
-	case (load.processorUse >= highProcessorUse || load.queueDelay >= longer) && load.computeBatchSize(longer) >= minBatchSize:
-		if p.duration == 0 {
-			p.holdTime, p.overloadRate = min(max(holdTimeFactor*p.holdTime, minHoldTime), maxHoldTime), load.queryRate
-			if needlessTime > relapseWindow {
-				p.holdTime = minHoldTime
-			}
+	case longer > p.duration && load.isBatchFull(longer, 0) && (isOverloaded || longer == minTurnDuration):
+		if now.Sub(p.shrunkAt) < relapseWindow {
+			p.holdTime = min(holdTimeFactor*max(p.holdTime, minHoldTime), maxHoldTime)
+			p.failedDuration, p.failedRate = p.duration, load.queryRate
+		} else if !p.shrunkAt.IsZero() {
+			p.holdTime = 0
 		}
-		p.duration = longer
+		p.duration, p.shrunkAt = longer, time.Time{}
 	case p.duration == 0:
+	case load.isBatchFull(p.duration, p.duration) && (isBusy || p.duration == minTurnDuration):
+	case now.Sub(p.neededAt) < holdTime:
 		return false
-	case hasQueries && (load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2):
-	case needlessTime < minHoldTime:
-		return false
-	case !hasQueries:
-		p.duration = 0
-	case p.duration > minTurnDuration:
-		p.duration = max(p.duration/2, minTurnDuration)
-	case needlessTime >= p.holdTime || load.queryRate < p.overloadRate*2/3:
-		p.duration = 0
 	default:
-		return false
+		p.duration, p.shrunkAt = shorter, now
 	}
 	p.neededAt = now
 	return p.duration != previous
 }
 
-// planTurns takes the current reports of all nodes.
+// planTurns takes the current reports of all nodes. If most are missing, an overload may be the cause, so it changes nothing.
 func (c *Coordinator) planTurns(state *metadata.State, reports nodeReports) {
-	if load := computeClusterLoad(reports); canTakeTurns(state) && c.turnPlanner.update(time.Now(), load) {
+	if !canTakeTurns(state) || 2*len(reports) <= len(state.Nodes) {
+		return
+	}
+	if load := computeClusterLoad(reports); c.turnPlanner.update(time.Now(), load) {
 		c.logger.Info("changed the turn for which index queries are batched", "turn", c.turnPlanner.getDuration(),
 			"processor_percent", int(100*load.processorUse), "queue_delay", load.queueDelay, "query_rate", int(load.queryRate))
 	}

@@ -35,12 +35,13 @@ func TestTurnsFollowTheLoad(t *testing.T) {
 		load     clusterLoad
 		expected []int64
 	}{
-		{"spare processors", clusterLoad{0.8, 2 * time.Millisecond, 20_000}, []int64{0, 0, 0}},
+		{"spare processors", clusterLoad{0.8, 2 * time.Millisecond, 1500}, []int64{0, 0, 0}},
 		{"few queries", clusterLoad{1, time.Second, 400}, []int64{0, 0, 0}},
-		{"saturated processors", clusterLoad{0.9, 0, 5000}, []int64{3, 6, 12, 12}},
+		{"many queries", clusterLoad{0.8, 5 * time.Millisecond, 20_000}, []int64{3, 3, 3}},
+		{"saturated processors", clusterLoad{0.9, 0, 5000}, []int64{6, 12, 12}},
 		{"busy processors", clusterLoad{0.7, 0, 5000}, []int64{12, 12, 12}},
-		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 0}},
-		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{3, 6, 6, 6}},
+		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3}},
+		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{6, 6, 6}},
 		{"lone caller", clusterLoad{1, 0, 100}, []int64{6, 0, 0}},
 		{"short turns would be nearly empty", clusterLoad{1, 0, 600}, []int64{12, 12}},
 	} {
@@ -49,24 +50,29 @@ func TestTurnsFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestBatchesThatRemoveTheirCauseSeldomEnd(t *testing.T) {
+func TestTurnThatRemovesItsCauseSeldomShrinks(t *testing.T) {
 	simulation, queryRate := plannerSimulation{now: time.Now()}, 20_000.0
 	getLoad := func(turn time.Duration) clusterLoad {
-		if turn == 0 && queryRate > 10_000 {
+		if turn <= minTurnDuration && queryRate > 10_000 {
 			return clusterLoad{0.5, 50 * time.Millisecond, queryRate}
 		}
 		return clusterLoad{0.3, 0, queryRate}
 	}
 	simulation.runFor(300, getLoad)
-	unbatchedSeconds := 0
+	secondsByTurn := map[int64]int{}
 	for _, turnMs := range simulation.runFor(3600, getLoad) {
-		if turnMs == 0 {
-			unbatchedSeconds++
-		}
+		secondsByTurn[turnMs]++
 	}
-	require.Less(t, unbatchedSeconds, 18, "a 200th of the time")
+	require.Greater(t, secondsByTurn[6], 3550, secondsByTurn)
 	queryRate = 5000
-	require.Zero(t, simulation.runFor(3, getLoad)[2])
+	require.EqualValues(t, 3, simulation.runFor(3, getLoad)[2])
+}
+
+func TestMissingReportsEndNoBatches(t *testing.T) {
+	f := newFixture(t, 15)
+	f.turnPlanner.adoptDuration(time.Now().Add(-time.Hour), maxTurnDuration)
+	f.planTurns(f.metadata.state.Load(), nodeReports{1: {}})
+	require.Equal(t, maxTurnDuration, f.turnPlanner.getDuration())
 }
 
 func TestClusterLoadIsThatOfTheMedianNode(t *testing.T) {
