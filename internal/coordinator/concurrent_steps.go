@@ -24,7 +24,7 @@ func (s *session) hasSpareMemory(size int) bool {
 func (s *session) runSteps(ctx context.Context, steps []requestStep) error {
 	for len(steps) > 0 {
 		count := min(len(steps), maxConcurrentSteps)
-		if s.isBatched || s.longScan.isHeld || !s.hasSpareMemory(0) {
+		if s.isInLongBatch() || s.longScan.isHeld || !s.hasSpareMemory(0) {
 			count = 1
 		}
 		if err := s.runConcurrently(ctx, steps[:count]); err != nil {
