@@ -136,6 +136,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [60 and 200 nodes as processes of one machine](many-processes.md)
 - [The whole job on 60 machines](sixty-machines.md)
 - [Where the time of the main job goes](where-the-time-goes.md)
+- [Study: where a search's time goes on real machines](study-search-latency.md)
 - [One node with its share of the whole job](full-node.md)
 
 ## Interfaces

@@ -4,3 +4,89 @@
 
 No run on 60 machines has counted, and processes of one machine show neither its latency nor its refusals.
 At full size, how far is each phase from the hardware's limit, what do the machines wait for, and why are the last ones last?
+
+## Method
+
+`scripts/fleet` ran with `TIME_UNIT=6`, so its schedule took 516 s. Sixty nodes held 400,000,000 listings of 64 dimensions in `float16`. **Their disks of 22 GiB do not hold that many at 768 dimensions.**
+They got 120,000 changes, 2,500 searches, 2,500 sorted queries and 12,500 key reads a second. No machine was left out.
+
+The nodes, three spares and seven drivers were AMD EPYC VMs of 8 vCPUs and 32 GiB, with AVX-512, behind a user-space tunnel with a round trip of at least 2 ms.
+Their hosts were more oversubscribed than [in the earlier runs](sixty-machines.md): eight machines lost over half of their time in the burst. Each figure is from one run.
+
+`tools/fleet/sample_machine.py` sampled each machine every 2 s, and `tools/fleet/tabulate.py` computed the tables.
+Beside the product ran the floor program of [the latency study](study-search-latency.md), which sends only the messages of a search in two rounds.
+
+## Run 1: before any change (ad30df81)
+
+### Phases
+
+| phase | limit, and how it was counted | half of the machines | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| load | About 65 s: 78 µs a create on 480 cores. That is twice the [floor of `churn`](study-write-path.md#profile-and-floor), of which half the changes insert a vector. | 440 s | 628 s | over 1,300 s | Slower machines with an equal share of the keys. The last copysets lost a quarter of their time. Three single nodes lost 38-44%, and finished after 776-950 s. One lost 66%, and never did. |
+| repair of the lost machine | 80 s: 36 s of `--replace-after`, and 12 GB at the 256 MiB/s that a sender allows | | | 223 s | One spare does all of it, beside the burst. It was 60% idle. |
+| purge of 31,800,000 | 3 s at that floor of 39 µs, and about 20 s at the measured cost of a change | 375 s | 375 s | 379 s | Waiting for others. The seven drivers' jobs run one at a time, and each waits for its slowest shard, which refused the deletes for minutes. |
+| return of the zone | Not counted | 25 s | 67 s | 103 s | A slower machine, which lost 51% of its time. |
+
+The load used 331 µs of CPU time per create, which 480 cores would provide in 276 s. So a factor of 4 is work, and a further 2.3 is idle cores and the tail.
+
+### What the machines did
+
+Cells are the mean and the highest of the 60 nodes. Times are in percent of a machine's 8 vCPUs. The tunnel's work is the time spent sending, and its packets count too.
+
+| phase | node | node, in the kernel | tunnel and others | withheld by the host | idle, disk pending | idle | packets sent/s | disk reads/s |
+|---|---|---|---|---|---|---|---|---|
+| load, its first 400 s | 49, 60 | 6, 11 | 3, 5 | 12, 67 | 1, 2 | 28, 45 | 11,540, 19,257 | 45, 265 |
+| load, up to the 90% | 38, 47 | 5, 8 | 3, 4 | 11, 65 | 1, 1 | 44, 57 | 8,858, 15,054 | 77, 248 |
+| steady | 33, 48 | 8, 12 | 8, 15 | 24, 67 | 2, 6 | 25, 39 | 30,068, 62,440 | 2,561, 5,097 |
+| burst | 41, 57 | 9, 10 | 9, 17 | 22, 62 | 2, 6 | 17, 36 | 35,322, 76,849 | 2,542, 4,568 |
+| repair | 31, 57 | 7, 10 | 9, 17 | 17, 55 | 2, 3 | 34, 67 | 27,713, 79,873 | 1,213, 3,354 |
+| purge | 27, 45 | 6, 9 | 7, 9 | 17, 54 | 2, 3 | 42, 81 | 16,766, 60,995 | 1,067, 2,787 |
+| silent zone | 28, 57 | 5, 10 | 10, 18 | 9, 46 | 1, 2 | 48, 98 | 31,193, 64,753 | 412, 1,175 |
+| its return | 34, 53 | 7, 10 | 8, 12 | 12, 54 | 2, 3 | 38, 86 | 22,250, 45,684 | 927, 1,822 |
+
+In the load, healthy machines were over a quarter idle while they refused writes for `index_lag`, because the builder's stages wait for each other.
+
+### Requests
+
+Cells are p50 and p99 in ms. Three round trips and a scan would take about 7 ms, a key read 4 ms, and a write 5 ms. Beside idle nodes, the floor program took 28 to 30 ms at p50.
+
+| period | write | search | the floor | sorted query | key read | writes refused or failed | reads unserved |
+|---|---|---|---|---|---|---|---|
+| steady, 24 s | 582, 60,031 | 1,707, 6,844 | 98, 255 | 2,277, 10,011 | 60, 1,126 | 12.6% | 87,510 |
+| burst, 36 s | 740, 60,162 | 1,932, 5,280 | 95, 320 | 3,037, 10,002 | 80, 1,222 | 47.3% | 155,830 |
+| burst with a lost machine, 36 s | 676, 60,031 | 1,789, 4,772 | 77, 236 | 2,830, 6,775 | 55, 2,107 | 41.9% | 146,676 |
+| repair, 96 s | 224, 2,002 | 1,104, 2,509 | 56, 166 | 1,328, 3,576 | 27, 302 | 8.8% | 172,311 |
+| purge, 145 s | 111, 434 | 100, 288 | 41, 113 | 145, 386 | 20, 122 | 0 | 9 |
+| with a crash, 36 s | 150, 337 | 117, 281 | 47, 115 | 169, 387 | 24, 121 | 0 | 0 |
+| with a slow machine, 30 s | 94, 246 | 96, 216 | 42, 105 | 135, 289 | 19, 93 | 0 | 0 |
+| with a silent zone, 54 s | 631, 5,276 | 3,828, 10,011 | 49, 146 | 5,624, 10,011 | 37, 340 | 3.6% | 202,676 |
+| with its return, 90 s | 130, 1,029 | 86, 4,145 | 33, 96 | 125, 4,583 | 21, 163 | 0.4% | 79,748 |
+| **all, 574 s** | 498, 60,031 | 122, 10,002 | | 163, 10,002 | 28, 486 | **16.8%** | **844,760** |
+
+The floor's cell is one window of 20 s within the period. **The run does not count.** There was no violation, the lag stayed under 4.5 s, and recall was at least 0.983.
+The outcome of 111,667 changes stayed unknown for 60 s. A hundredth of the ids were read back, and `verify` did not run.
+Alone, a search of the mix took 21.7 ms of CPU time over its 20 nodes, and a sorted query 10.4 ms.
+
+### What they waited for
+
+**The job fails by a congestion collapse at the weakest copyset.** Every query needs every copyset, and all three machines of one or two lost 30-55% of their time.
+Their scans then queued for 500 ms, the coordinators' calls filled up, and clients and nodes retried. The other copysets scanned for queries that failed anyway.
+A silent zone had the same effect, while the mean machine that still ran was a quarter idle.
+
+Outside the collapse, an unfiltered search over HTTP took 99 ms at the median. Of that, 15 ms lay between client and node, 24 ms were the slowest node's scan (the median node's took 4.6), and 20 ms the read of the candidates.
+The remaining 40 ms were the scan's network time, forwarding, and the wait for the turn.
+
+So the earlier study's finding, that the machines mostly wait, holds only for the mean machine. The weakest three are busy, and they decide the result.
+
+### Flaws of this run
+
+The run [missed its start](bugs/H850-fleet-run-misses-its-start.md), and I lost the drivers' models when I stopped them. A patched driver rebuilt them, so it did not check the version of a listing that the run had not changed.
+The nodes had been idle for ten minutes by then, and most had lost their page cache. The scheduled loss hit the node that had never caught up.
+
+## A first comparison on the same cluster (92cfb997)
+
+The nodes restarted with quorum reads, attached records, early hedges and turns by load, and got the steady load for 100 s, at 366,000,000 listings.
+With the turns that they chose themselves, 3 to 6 ms, searches took 78 ms at p50 and 174 at p99, sorted queries 98 and 211, and key reads 17 and 70. The floor was 44 and 114. That lasted 14 s.
+
+I then forced them to use no batches, and the same collapse began within seconds. Retries raised the rate of coordinated queries from 5,000 to 13,800 a second, and 55% were served.
+Turns of 3 and of 12 ms did not end it. **A wrong guess:** that these machines had CPU time to spare, so that batches could go.
