@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,17 +119,15 @@ func (h *Host) exchangeProbes() {
 	if !h.startup.isComplete() || h.confirmation.refusesNewReplicas.Load() {
 		return
 	}
-	wasCurrent := slices.ContainsFunc(h.getFasterPeers(), isCurrentlyFaster)
+	wasSlow := h.GetSlowCause() != slowness.NotSlow
 	h.updateSlowness()
 	// The next tick of a node that stalls may be far off.
-	if !wasCurrent && slices.ContainsFunc(h.getFasterPeers(), isCurrentlyFaster) {
+	if !wasSlow && h.GetSlowCause() != slowness.NotSlow {
 		for _, g := range h.listGroups() {
 			g.stepAndFlush(replica.HandOver{RequiresBetterLeader: true})
 		}
 	}
 }
-
-func isCurrentlyFaster(peer slowness.FasterPeer) bool { return peer.IsCurrent }
 
 func (h *Host) updateSlowness() {
 	delays, members, monitor := h.measureDelays(), h.collectMemberNodes(), &h.slowness

@@ -47,7 +47,7 @@ func (d Delays) sumAll() time.Duration     { return d.sumMachine() + d.Apply }
 
 const (
 	// meanHorizon is the time constant of a mean of Delays.
-	meanHorizon = 5 * time.Second
+	meanHorizon = 15 * time.Second
 	// maxSampleDuration keeps one long pause from dominating a mean.
 	maxSampleDuration = 500 * time.Millisecond
 )
@@ -133,19 +133,19 @@ func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Prob
 func (d *Detector) Update(now time.Duration, measured Delays, logBytes int64, members map[transport.NodeID]bool) {
 	elapsed := max(now-cmp.Or(d.updatedAt, now-d.interval), 1)
 	d.updatedAt = now
-	newSample := func(own, reference time.Duration) sample {
-		return sample{own, reference, min(elapsed, maxSampleDuration), float64(logBytes) / elapsed.Seconds()}
+	newSample := func(own, reference time.Duration, maxRelativeExcess float64) sample {
+		return sample{own, reference, min(elapsed, maxSampleDuration), float64(logBytes) / elapsed.Seconds(), maxRelativeExcess}
 	}
 	maps.DeleteFunc(d.peers, func(node transport.NodeID, _ *peer) bool { return !members[node] })
 	measured.RoundTrip = d.getMedianRoundTrip(now)
 	reference := d.getReference()
 	d.addExcess(measured, reference)
-	if d.machine.addSample(newSample(measured.sumMachine(), reference.sumMachine())) {
+	if d.machine.addSample(newSample(measured.sumMachine(), reference.sumMachine(), maxMedianExcess)) {
 		d.machineCause = findLargestExcess(d.excess)
 	}
-	d.overall.addSample(newSample(measured.sumAll(), reference.sumAll()))
+	d.overall.addSample(newSample(measured.sumAll(), reference.sumAll(), maxMedianExcess))
 	for _, p := range d.peers {
-		p.comparison.addSample(newSample(measured.sumAll(), p.getReference().sumAll()))
+		p.comparison.addSample(newSample(measured.sumAll(), p.getReference().sumAll(), maxPeerExcess))
 	}
 	measured.Sync, measured.Apply = cmp.Or(measured.Sync, d.reported.Sync), cmp.Or(measured.Apply, d.reported.Apply)
 	d.reported = measured

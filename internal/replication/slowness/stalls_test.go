@@ -154,6 +154,19 @@ func TestNodesThatStallEquallyAreSeldomSlow(t *testing.T) {
 	}
 }
 
+func TestOccasionalStallsOfAllNodesRankNoneFirst(t *testing.T) {
+	c, rankedCount := newStallingCluster(), 0
+	for i := range c.machines {
+		c.machines[i].stalls = newRandomStalls(uint64(i), 0.04, 240*millisecond)
+	}
+	const sampleCount = 1800
+	for range sampleCount {
+		c.runFor(time.Second)
+		rankedCount += min(len(c.listFasterNodes(0)), 1)
+	}
+	require.Less(t, rankedCount, sampleCount/50)
+}
+
 func TestTwoSlowNodesFindTheFastOne(t *testing.T) {
 	c := newStallingCluster()
 	c.machines[0].stalls, c.machines[1].stalls = newRandomStalls(1, 0.7, 80*millisecond), newRandomStalls(2, 0.7, 80*millisecond)

@@ -3,13 +3,16 @@ package slowness
 import "time"
 
 const (
-	// A sample is slow if it exceeds the reference by the limit, which is the reference plus minExcess.
+	// A sample is slow if it exceeds the reference by the limit, which is the larger of twice the reference,
+	// and the reference plus minExcess.
 	minExcess = 10 * time.Millisecond
 	// A sample adds its duration to the score for each multiple of the limit beyond the first. So a long stall
 	// outweighs many healthy samples, each of which takes its duration off.
 	slowScore, maxScore = 1750 * time.Millisecond, 20 * time.Second
-	// maxRelativeExcess keeps products with a duration from overflowing.
-	maxRelativeExcess = 1e6
+	// A sample counts with at most this multiple of the limit. The first only keeps products from overflowing.
+	// With the second, a node must be slow for most of the time: among nodes that all stall now and then, the one
+	// without a recent stall would otherwise get every leadership.
+	maxMedianExcess, maxPeerExcess = 1e6, 2
 	// One stall shows in up to two samples, and makes no node slow by itself.
 	minSlowSampleCount = 3
 
@@ -41,7 +44,8 @@ type Retained struct {
 type sample struct {
 	own, reference, duration time.Duration
 	// load is in bytes of log entries per second.
-	load float64
+	load              float64
+	maxRelativeExcess float64
 }
 
 // verdict turns noisy samples into a state that seldom changes.
@@ -64,7 +68,7 @@ type verdict struct {
 // addSample reports whether the sample has made the node slow.
 func (v *verdict) addSample(s sample) bool {
 	v.age += s.duration
-	relativeExcess := min(float64(s.own-s.reference)/float64(s.reference+minExcess), maxRelativeExcess)
+	relativeExcess := min(float64(s.own-s.reference)/float64(s.reference+max(s.reference, minExcess)), s.maxRelativeExcess)
 	if v.isSlow {
 		v.updateRecovery(s, relativeExcess)
 		return false
