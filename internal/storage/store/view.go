@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/datalog"
@@ -28,7 +29,8 @@ type View struct {
 	values                 partValues
 	entries                []keydir.Entry
 	pending                pendingReads
-	hasMissedCache         bool
+	// excessReadTime is by how much the timed reads have exceeded cachedReadTime.
+	excessReadTime time.Duration
 }
 
 // NewView returns a view of all commits so far. The caller must close it.
