@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -12,6 +13,9 @@ import (
 // The rankings have at least minFusionDepth records. While group_by leaves a page short, they grow by
 // fusionDepthFactor, up to maxFusionDepth.
 const minFusionDepth, fusionDepthFactor, maxFusionDepth = 100, 4, 1600
+
+// errNoTextMatch ends a hybrid search that should try a wider interpretation of its text.
+var errNoTextMatch = errors.New("no record matches the text")
 
 // fusion fills a fusionTable from the indexes and the base store. The rankings hold no records, so that only those of
 // the page need memory, and those are read again. journal/reads-beside-edits.md explains the design.
@@ -122,6 +126,9 @@ func (f *fusion) collectTextHits(ctx context.Context, window *request.Search) ([
 	}
 	collector := run.newTextCollector(window)
 	err := collector.collect(ctx, run.assignments)
+	if err == nil && len(collector.hits) == 0 && run.requiresTextMatch && window.Cursor == nil {
+		return nil, errNoTextMatch
+	}
 	f.textScans = summarizeTextScans(window, collector)
 	return collector.hits, err
 }

@@ -30,7 +30,9 @@ func TestHybridSearch(t *testing.T) {
 		newPut("plain", object{"category": "cameras", "title": "Canon AE-1", "seller": "b", "price": 1}),
 		newPut("sold", object{"category": "cameras", "title": "Canon AE-1", "price": 0}, 0, 100))...)
 	c.waitForStatistics("loaded")
-	for _, check := range []func(*searchCluster){checkFusedScores, checkFusedMatches, checkFusedPages, checkExamplePages} {
+	for _, check := range []func(*searchCluster){
+		checkFusedScores, checkFusedMatches, checkFusedInterpretations, checkFusedPages, checkExamplePages,
+	} {
 		check(c)
 	}
 }
@@ -76,6 +78,24 @@ func checkFusedMatches(c *searchCluster) {
 	require.Equal(c.t, c.search(body).listIDs(), withoutMatches)
 	body["filter"] = object{"$text": "canon"}
 	require.Equal(c.t, []string{"sold", "far"}, c.search(body).listIDs())
+}
+
+// checkFusedInterpretations requires that the text ranking itself decides between all and any.
+func checkFusedInterpretations(c *searchCluster) {
+	for query, expected := range map[string]struct {
+		match          string
+		candidateCount int
+	}{"canon lens": {"all", 1}, "canon unicycle": {"any", 3}, "unicycle zeppelin": {"any", 0}} {
+		page := c.search(object{"text": query, "embedding": []int{0, 0}, "count": true, "profile": true})
+		require.Equal(c.t, expected.match, page.TextMatch, query)
+		require.Equal(c.t, expected.candidateCount, *page.Count, query)
+		require.Len(c.t, page.Records, 10, query)
+		candidateCount := 0
+		for _, node := range page.Profile.Nodes {
+			candidateCount += node.Work["text_search_results"]
+		}
+		require.Equal(c.t, expected.candidateCount, candidateCount, query)
+	}
 }
 
 func checkFusedPages(c *searchCluster) {
