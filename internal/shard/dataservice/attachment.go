@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -12,6 +13,19 @@ import (
 // records, and then does not depend on the shard's leader.
 const attachmentTimeout = 50 * time.Millisecond
 
+// ampleIdleShare is the idle share of the processors from which a node attaches all requested records from its disk.
+const ampleIdleShare = 0.5
+
+// limitAttachedCount keeps the disk reads of records that few results need within the node's idle CPU time.
+// Each costs about a sixth of a scan.
+func (s *Service) limitAttachedCount(requestedCount uint32) int {
+	if s.config.GetProcessorUse == nil || !s.cacheMisses.areFrequent() {
+		return int(requestedCount)
+	}
+	share := min(max(1-float64(s.config.GetProcessorUse()), 0)/ampleIdleShare, 1)
+	return int(math.Round(share * float64(requestedCount)))
+}
+
 // attachRecords returns the records that the attachment of scope asks for, or the first of them. It modifies read,
 // which has the keys of all candidates. An error only omits the records: a Read reports it if the result needs them.
 func (s *Service) attachRecords(
@@ -19,7 +33,7 @@ func (s *Service) attachRecords(
 ) []*peerpb.StoredRecord {
 	attachment, candidateCount := scope.GetAttachment(), len(read.Keys)/record.KeySize
 	first := min(int(attachment.GetFirstIndex()), candidateCount)
-	end := min(first+int(attachment.GetCount()), candidateCount)
+	end := min(first+s.limitAttachedCount(attachment.GetCount()), candidateCount)
 	if first == end {
 		return nil
 	}

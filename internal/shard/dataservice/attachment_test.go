@@ -75,3 +75,15 @@ func TestScanReturnsOnlyCandidatesWhileItsBarrierWaits(t *testing.T) {
 	require.Empty(t, response.Refusals)
 	require.Empty(t, response.Records, "the store lacks a committed write")
 }
+
+func TestOnlyABusyNodeThatReadsFromDiskAttachesFewerRecords(t *testing.T) {
+	for _, test := range []struct {
+		processorUse  float32
+		missScore     int32
+		expectedCount int
+	}{{1, 0, 4}, {0.4, maxMissScore, 4}, {0.75, maxMissScore, 2}, {1.1, maxMissScore, 0}} {
+		service := &Service{config: Config{GetProcessorUse: func() float32 { return test.processorUse }}}
+		service.cacheMisses.score.Store(test.missScore)
+		require.Equal(t, test.expectedCount, service.limitAttachedCount(4), "%+v", test)
+	}
+}

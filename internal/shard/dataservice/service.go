@@ -36,6 +36,8 @@ type Config struct {
 	// GetDiskWindow returns the size of the commands that the disk can take outside its
 	// reserves. It is 0 or less if the disk is full.
 	GetDiskWindow func() int64
+	// GetProcessorUse, if set, returns peerpb.NodeLoad.ProcessorUse.
+	GetProcessorUse func() float32
 	// CompleteReport, if set, adds to the result of GetReport.
 	CompleteReport func(*peerpb.NodeReport)
 }
