@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,24 +56,7 @@ type nodeHealth struct {
 	lastRefresh     time.Time
 	// stepPending is set during the one step that stepShardIfResponsive allows.
 	stepPending atomic.Bool
-	// latency is a moving average of read calls in nanoseconds. Concurrent updates
-	// may overwrite each other, which only drops a sample.
-	latency atomic.Int64
-	// lateSince is the start of a call that is due for a hedge and has not returned, or nil.
-	lateSince atomic.Pointer[time.Time]
-}
-
-// drawRank returns a random number. Of several nodes, each has the lowest with a probability proportional to the
-// inverse square of its latency. A query waits for the slowest of its nodes, so a slow one should get few, but enough
-// to show when it has recovered. A node with a late call needs none for that. The chance keeps the coordinators
-// from all choosing the same node.
-func (h *nodeHealth) drawRank() float64 {
-	const lateCallWeight = 16
-	latency := float64(h.latency.Load() + int64(latencyFloor))
-	if start := h.lateSince.Load(); start != nil {
-		latency += lateCallWeight * float64(time.Since(*start))
-	}
-	return rand.ExpFloat64() * latency * latency
+	latencyRecord
 }
 
 func (h *nodeHealth) advanceRefreshInterval() time.Duration {
@@ -90,12 +72,6 @@ func (h *nodeHealth) isDegraded() bool { return h.isSlow.Load() || h.isRecoverin
 // getSilence returns the time since the node last replied to CallLeader or to a probe.
 func (h *nodeHealth) getSilence() time.Duration {
 	return min(h.lastLeaderReply.getAge(), h.lastReport.getAge())
-}
-
-func (h *nodeHealth) recordLatency(sample time.Duration) {
-	const sampleWeight = 16
-	average := h.latency.Load()
-	h.latency.Store(average + (int64(min(sample, hedgeDelay))-average)/sampleWeight)
 }
 
 func (r *Router) getHealth(node transport.NodeID) *nodeHealth {

@@ -155,7 +155,7 @@ func (g *Gather[T]) waitUntilHedgeIsDue(ctx context.Context, slow sentCall, next
 			cover := router.computeCover(router.GetTable(), slow.Ranges, next.excluded)
 			// A suspect is unlikely to answer sooner.
 			if remaining = hedgeDelay - age; remaining <= 0 || !slices.ContainsFunc(cover, func(assignment Assignment) bool {
-				return !router.IsHealthy(assignment.Node)
+				return assignment.Node == 0 || router.isUnusable(assignment.Node)
 			}) {
 				return cover
 			}

@@ -10,8 +10,8 @@ import (
 const (
 	// The share of calls that may be hedged falls from maxHedgeShare to minHedgeShare
 	// as the use of the processors rises from idleProcessorUse to saturatedProcessorUse.
-	minHedgeShare, maxHedgeShare            = 0.02, 0.3
-	idleProcessorUse, saturatedProcessorUse = 0.5, 0.85
+	minHedgeShare, maxHedgeShare            = 0.05, 0.3
+	idleProcessorUse, saturatedProcessorUse = 0.5, 0.95
 
 	// maxHedgeDelay is half of the shortest Gather.CallTimeout.
 	maxHedgeDelay = 1500 * time.Millisecond
