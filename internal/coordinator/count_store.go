@@ -21,6 +21,7 @@ func (c *Coordinator) countWithStoreFallback(ctx context.Context, filter record.
 	if err != nil {
 		return 0, err
 	}
+	session.readsFullShards = true
 	var count uint64
 	var failures []routing.Failure
 	selection := &request.Selection{Filter: filter, EncodedFilter: filter.Encode(), Strong: true}

@@ -172,3 +172,12 @@ func (s *fakeServer) Query(ctx context.Context, message *peerpb.QueryRequest) (*
 		}
 	})
 }
+
+// FindTextMatches serves only the probe of an index.
+func (s *fakeServer) FindTextMatches(
+	ctx context.Context, message *peerpb.FindTextMatchesRequest,
+) (*peerpb.FindTextMatchesResponse, error) {
+	return serveCall(ctx, s, message, func(response *peerpb.FindTextMatchesResponse) {
+		_, response.Refusals = s.scanIndex(message.Scope, func(record.Key, fakeRow) {})
+	})
+}

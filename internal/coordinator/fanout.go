@@ -38,8 +38,23 @@ func newFanOutLimiter() *fanOutLimiter {
 	}
 }
 
-// run calls query once there is room for its calls to nodeCount nodes.
-func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, query func() error) error {
+// fanOutPermit is one query's part of a fanOutLimiter.
+type fanOutPermit struct {
+	limiter *fanOutLimiter
+	weight  int64
+}
+
+// shrink releases all but weight calls.
+func (p *fanOutPermit) shrink(weight int64) {
+	if weight < p.weight {
+		p.limiter.available.Release(p.weight - weight)
+		p.weight = weight
+	}
+}
+
+// run calls query once there is room for its calls to nodeCount nodes. wait releases
+// those that have returned if the query then waits long for a few shards.
+func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, wait *shardWait, query func() error) error {
 	weight := min(int64(nodeCount), l.limit/4)
 	if isBatched {
 		weight = max(1, weight/batchedCallsPerCall)
@@ -48,6 +63,7 @@ func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, 
 		return apierror.NewOverloaded(fanOutTimeout/4,
 			"index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
 	}
-	defer l.available.Release(weight)
+	wait.replacePermit(&fanOutPermit{l, weight})
+	defer wait.replacePermit(nil)
 	return query()
 }

@@ -6,6 +6,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
@@ -14,8 +15,13 @@ import (
 func (s *session) readMessages(
 	ctx context.Context, keys []record.Key, withEmbedding bool, convert request.RecordConverter,
 ) ([]*lagboundv1.Record, error) {
+	wait := s.startKeyWait(keys)
+	defer wait.end()
+	if err := s.checkFailures(wait.listFailures(allRanges)); err != nil {
+		return nil, err
+	}
 	messages := make([]*lagboundv1.Record, len(keys))
-	err := s.readRecords(ctx, baseRead{keys: keys, withEmbedding: withEmbedding},
+	err := s.readRecords(routing.WithWaiter(ctx, wait), baseRead{keys: keys, withEmbedding: withEmbedding},
 		func(index int, base record.Record, stored *peerpb.StoredRecord) error {
 			held, err := s.holdRecord(ctx, base, stored)
 			if err != nil {

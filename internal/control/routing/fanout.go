@@ -25,6 +25,8 @@ type fanOut[T any] struct {
 	// completed receives the index of each call that has returned.
 	completed chan int
 	delegated sync.WaitGroup
+	// delegatedCount is used only by the goroutine of runFanOut.
+	delegatedCount int
 
 	mutex  sync.Mutex
 	result outcome[T]
@@ -61,6 +63,11 @@ func (g *Gather[T]) runFanOut(ctx context.Context, assignments []Assignment, ear
 	for i, slow := range f.pending {
 		if slow != nil {
 			f.delegate(func() outcome[T] { return f.finishLateCall(ctx, f.getCall(i), slow) })
+		}
+	}
+	if f.delegatedCount > 0 && earlier.cause == nil {
+		if waiter := findWaiter(ctx); waiter != nil {
+			defer time.AfterFunc(hedgeDelay, func() { waiter.RecordWait(f.delegatedCount) }).Stop()
 		}
 	}
 	f.delegated.Wait()
@@ -151,6 +158,7 @@ func (f *fanOut[T]) finishLateCall(ctx context.Context, call sentCall, pending p
 // delegate finishes an assignment on another goroutine.
 func (f *fanOut[T]) delegate(finish func() outcome[T]) {
 	f.delegated.Add(1)
+	f.delegatedCount++
 	f.Router.callers.Go(func() {
 		defer f.delegated.Done()
 		f.addOutcome(finish())

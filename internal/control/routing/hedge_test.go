@@ -101,6 +101,10 @@ func TestStalledNodeGetsNoCallsUntilItAnswers(t *testing.T) {
 				}
 				return typicalCallDuration
 			})
+			for range 100 {
+				cluster.timeScan(t)
+			}
+			cluster.callCounts[2].Store(0)
 			stallEnd.Store(new(time.Now().Add(stall)))
 			timeCalls(t, cluster.router, CountMethod, []Assignment{
 				{2, cluster.router.GetTable().SplitRanges(record.FullRange)[:1]},
