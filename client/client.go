@@ -77,6 +77,8 @@ type Client struct {
 	router   *router
 	combiner combiner
 	pacers   *readPacers
+	// queryGate is for the index queries that need all shards.
+	queryGate *shardGate
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}
@@ -98,7 +100,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{config: config, pool: pool, pacers: newReadPacers(), uploadSlot: make(chan struct{}, 1)}
+	client := &Client{
+		config: config, pool: pool, pacers: newReadPacers(), queryGate: newShardGate(),
+		uploadSlot: make(chan struct{}, 1),
+	}
 	client.router = &router{client: client}
 	client.combiner.queues = map[queueKey]*writeQueue{}
 	return client, nil

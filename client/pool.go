@@ -154,27 +154,32 @@ func (p *endpointPool) removeExpired() {
 // findHealthy returns a healthy endpoint other than excluded with room for kind, or nil. It rotates
 // over the configured endpoints, and falls back to the discovered ones, and then to a slow one.
 func (p *endpointPool) findHealthy(kind callKind, excluded *endpoint) *endpoint {
+	target, skippedCount := p.findHealthyFrom(p.rotation.Add(1), kind, excluded)
+	p.rotation.Add(skippedCount)
+	return target
+}
+
+// findHealthyFrom is findHealthy that begins at the configured endpoint with the index start, modulo their number.
+func (p *endpointPool) findHealthyFrom(start uint64, kind callKind, excluded *endpoint) (_ *endpoint, skippedCount uint64) {
 	isEligible := func(target *endpoint) bool { return target != excluded && target.hasRoom(kind) }
-	start := p.rotation.Add(1)
 	for offset := range uint64(len(p.configured)) {
 		if target := p.configured[(start+offset)%uint64(len(p.configured))]; isEligible(target) && target.checkHealth() {
-			p.rotation.Add(offset)
-			return target
+			return target, offset
 		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, target := range p.discovered {
 		if isEligible(target) && target.checkHealth() {
-			return target
+			return target, 0
 		}
 	}
 	for _, target := range p.configured {
 		if isEligible(target) && !target.isDown.Load() {
-			return target
+			return target, 0
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // selectEndpoint returns the best endpoint for an attempt, preferring any but previous.

@@ -146,13 +146,7 @@ func callEndpoints[Request, Response any](
 	var last outcome[Response]
 	remote.runAttempts(ctx, func() *Error {
 		start := time.Now()
-		result := remote.sendAttempt(ctx)
-		if policy.pacer != nil && ctx.Err() == nil {
-			remote.recordRead(start, result.failure)
-		}
-		if result.failure != nil && result.failure.Code == Unavailable {
-			remote.lastUnavailable = result.failure
-		}
+		result := remote.sendGatedAttempt(ctx)
 		if policy.kind == mutationCall && !remote.state.MayBeApplied && result.failure != nil &&
 			result.failure.Code == OutcomeUnknown {
 			ctx = context.WithValue(ctx, administrativeKey{}, start)

@@ -81,6 +81,7 @@ type fakeNode struct {
 	clock    time.Duration
 	onWrite  writeHandler
 	onVerify func(context.Context) error
+	onGet    func(ctx context.Context, id string)
 
 	address   string
 	server    *grpc.Server
@@ -119,8 +120,10 @@ func (n *fakeNode) GetRoutes(context.Context, *lagboundv1.GetRoutesRequest) (*la
 	}, nil
 }
 
-func (n *fakeNode) Get(_ context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
-	n.callCount.Add(1)
+func (n *fakeNode) Get(ctx context.Context, request *lagboundv1.GetRequest) (*lagboundv1.GetResponse, error) {
+	if n.callCount.Add(1); n.onGet != nil {
+		n.onGet(ctx, request.Id)
+	}
 	if n.store.getPayloads(request.Id) == nil {
 		return nil, apierror.New(apierror.NotFound, "id %q is absent", request.Id)
 	}

@@ -16,8 +16,8 @@ const (
 	maxGateWait = 5 * time.Second
 )
 
-// shardGate keeps the writes for a stalled shard in the client. A node holds each of them for seconds, so they
-// would take the connections' streams and the nodes' request memory from the writes for other shards.
+// shardGate keeps the writes or reads for a stalled shard in the client. A node holds each of them for seconds, so they
+// would take the connections' streams and the nodes' request memory from those for other shards.
 type shardGate struct {
 	unansweredCount atomic.Int64
 	slots           chan struct{}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -16,12 +17,13 @@ const (
 	// A read is expected to take up to expectedDurationFactor times the typical one.
 	expectedDurationFactor = 2
 
-	// An endpoint is avoided if its stall score exceeds that of another by minScoreDifference.
-	// Unless it is silent, it still gets one read in samplingInterval, which shows its recovery.
-	minScoreDifference, silentScore = 0.25, 2.0
-	samplingInterval                = 32
-	// Each read moves an endpoint's share of slow reads by 1/slowShareWeight.
-	slowShareWeight, slowShareScale = 16, 1 << 20
+	// Of two endpoints, the slower keeps a read with the probability (its speed / the other's) ^ speedExponent. Unless it
+	// is silent, that is at least minKeptShare, which shows its recovery.
+	speedExponent, minKeptShare = 4, 1.0 / 32
+	// The coordinator of a turn counts as turnSpeedFactor times faster, because any other divides the batch.
+	turnSpeedFactor = 2
+	// Each read moves an endpoint's relative duration by 1/durationWeight, and counts as at most maxRelativeDuration.
+	durationWeight, maxRelativeDuration = 16, 6
 )
 
 // readPacers has a pacer for each method whose caller usually waits for a few round trips.
@@ -62,25 +64,27 @@ func (p *readPacers) findPacer(request any) *hedging.Pacer {
 type stallRecord struct {
 	// lastLateRead is when a read last became late. The endpoint is silent from then until its next response.
 	lastLateRead atomic.Int64
-	// slowShare is a moving average, in units of 1/slowShareScale. Concurrent updates may drop a sample.
-	slowShare atomic.Int64
+	// excessDuration holds the bits of getRelativeDuration minus 1. Concurrent updates may drop a sample.
+	excessDuration atomic.Uint64
 }
 
-func (s *stallRecord) recordRead(isSlow bool) {
-	share := s.slowShare.Load()
-	if share -= share / slowShareWeight; isSlow {
-		share += slowShareScale / slowShareWeight
-	}
-	s.slowShare.Store(share)
+// getRelativeDuration returns a moving average of the reads' durations, each over the typical one of its method.
+func (s *stallRecord) getRelativeDuration() float64 {
+	return 1 + math.Float64frombits(s.excessDuration.Load())
 }
 
-// checkStallScore returns the share of e's reads that were slow, or silentScore. It probes a silent endpoint.
-func (e *endpoint) checkStallScore() float64 {
-	if e.stalls.lastLateRead.Load() > e.lastResponse.Load() {
+func (s *stallRecord) recordRead(relativeDuration float64) {
+	average := s.getRelativeDuration()
+	s.excessDuration.Store(math.Float64bits(average - 1 + (min(relativeDuration, maxRelativeDuration)-average)/durationWeight))
+}
+
+// checkSilence reports whether e has not responded since one of its reads became late, and then probes it.
+func (e *endpoint) checkSilence() bool {
+	isSilent := e.stalls.lastLateRead.Load() > e.lastResponse.Load()
+	if isSilent {
 		e.startProbe()
-		return silentScore
 	}
-	return float64(e.stalls.slowShare.Load()) / slowShareScale
+	return isSilent
 }
 
 // markDownUnlessResponsive marks e down if it sends no response within readProbeDelay and two round trips.
@@ -94,33 +98,32 @@ func (e *endpoint) markDownUnlessResponsive() {
 	})
 }
 
-// avoidStalls returns target, or another endpoint that has lately done clearly better.
+// avoidStalls returns target, or another endpoint that has lately done better.
 func (c *Client) avoidStalls(target *endpoint) *endpoint {
-	score := target.checkStallScore()
-	if score < minScoreDifference || score < silentScore && rand.IntN(samplingInterval) == 0 {
+	isSilent, duration := target.checkSilence(), target.stalls.getRelativeDuration()
+	if c.router.getClock().TurnDuration >= time.Millisecond {
+		duration /= turnSpeedFactor
+	}
+	if !isSilent && duration <= 1 {
 		return target
 	}
-	if other := c.findOtherCoordinator(target); other != nil && other.checkStallScore() <= score-minScoreDifference {
-		return other
+	other := c.findOtherCoordinator(target)
+	if other == nil || other.checkSilence() ||
+		!isSilent && rand.Float64() < max(math.Pow(other.stalls.getRelativeDuration()/duration, speedExponent), minKeptShare) {
+		return target
 	}
-	return target
+	return other
 }
 
-// findOtherCoordinator returns the better of two healthy endpoints other than excluded, or nil.
+// findOtherCoordinator returns the better of two random healthy endpoints other than excluded, or nil.
 func (c *Client) findOtherCoordinator(excluded *endpoint) (best *endpoint) {
 	for range 2 {
 		other := c.router.findRandomLeader()
 		if other == nil || other == excluded || !other.hasRoom(readCall) || !other.checkHealth() {
-			other = c.pool.findHealthy(readCall, excluded)
+			other, _ = c.pool.findHealthyFrom(rand.Uint64(), readCall, excluded)
 		}
-		if other == nil {
-			return best
-		}
-		score := other.checkStallScore()
-		if score < minScoreDifference {
-			return other
-		}
-		if best == nil || score < best.checkStallScore() {
+		if best == nil || other != nil && !other.checkSilence() &&
+			(best.checkSilence() || other.stalls.getRelativeDuration() < best.stalls.getRelativeDuration()) {
 			best = other
 		}
 	}
@@ -156,10 +159,12 @@ func (r *rpc[Request, Response]) waitForReadHedge(ctx context.Context, delay tim
 
 // recordRead takes an attempt at r.target that began at start, whoever has answered it.
 func (r *rpc[Request, Response]) recordRead(start time.Time, failure *Error) {
-	duration := time.Since(start)
-	r.target.stalls.recordRead(duration > expectedDurationFactor*r.pacer.GetTypicalDuration())
 	r.pacer.RecordCalls(1, lateShare)
-	if failure == nil || failure.Code == NotFound {
+	switch duration := time.Since(start); {
+	case failure == nil || failure.Code == NotFound:
+		r.target.stalls.recordRead(float64(duration) / float64(r.pacer.GetTypicalDuration()))
 		r.pacer.RecordDuration(duration)
+	case failure.Code == Overloaded:
+		r.target.stalls.recordRead(maxRelativeDuration)
 	}
 }

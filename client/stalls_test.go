@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -24,14 +27,14 @@ func TestReadsAvoidAnEndpointWhoseReadsAreOftenSlow(t *testing.T) {
 	store := newFakeStore()
 	client := newTestClient(t, Config{}, (&fakeNode{store: store}).start(t).address, (&fakeNode{store: store}).start(t).address)
 	first, second := client.pool.configured[0], client.pool.configured[1]
-	for range slowShareWeight {
-		first.stalls.recordRead(true)
+	for range 4 * durationWeight {
+		first.stalls.recordRead(3)
 	}
 	require.InDelta(t, 50, countRoutedReads(client, first), 49, "a few reads must show its recovery")
-	for range slowShareWeight {
-		second.stalls.recordRead(true)
+	for range 4 * durationWeight {
+		second.stalls.recordRead(3)
 	}
-	require.InDelta(t, 500, countRoutedReads(client, first), 200, "no endpoint is better in an overload")
+	require.Equal(t, 500, countRoutedReads(client, first), "no endpoint is better in an overload")
 }
 
 func TestReadsAvoidAnEndpointWithALateReadAlsoWithoutHedges(t *testing.T) {
@@ -41,7 +44,7 @@ func TestReadsAvoidAnEndpointWithALateReadAlsoWithoutHedges(t *testing.T) {
 	proxy.isPaused.Store(true)
 	go client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"}) //nolint:errcheck // It waits for the paused endpoint.
 	paused := client.pool.configured[0]
-	require.Eventually(t, func() bool { return paused.checkStallScore() == silentScore }, time.Minute, time.Millisecond)
+	require.Eventually(t, paused.checkSilence, time.Minute, time.Millisecond)
 	require.Zero(t, countRoutedReads(client, paused))
 }
 
@@ -70,4 +73,38 @@ func TestRepeatedReadsLeaveSlotsToFirstAttempts(t *testing.T) {
 	require.Equal(t, Unavailable, hedge.send(t.Context(), target).failure.Code)
 	require.Zero(t, node.callCount.Load())
 	require.Equal(t, NotFound, first.send(t.Context(), target).failure.Code)
+}
+
+// H460.
+func TestReadsOfAStalledShardWaitInTheClient(t *testing.T) {
+	store, release := newFakeStore(), make(chan struct{})
+	node := (&fakeNode{store: store, onGet: func(ctx context.Context, id string) {
+		if id == "stalled" {
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+	}}).start(t)
+	stalledHash, otherHash := record.NewKey("stalled").Hash(), record.NewKey("other").Hash()
+	store.routes = []*lagboundv1.Route{{GrpcAddress: node.address}, {FirstHash: max(stalledHash, otherHash), GrpcAddress: node.address}}
+	client := newTestClient(t, Config{}, node.address)
+	stalled := &lagboundv1.GetRequest{Id: "stalled"}
+	require.Eventually(t, func() bool { return client.findReadGate(stalled) != nil }, time.Minute, time.Millisecond)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer close(release)
+	for i := range int64(2 * record.MaxCallsPerConnection) {
+		readers.Go(func() {
+			_, err := client.Get(t.Context(), stalled)
+			assert.Equal(t, NotFound, GetCode(err))
+		})
+		hasArrived := func() bool { return node.callCount.Load() >= min(i+1, maxUnansweredCount+stalledAttemptCount) }
+		for !hasArrived() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: "other"})
+	require.Equal(t, NotFound, GetCode(err))
+	require.EqualValues(t, maxUnansweredCount+stalledAttemptCount+1, node.callCount.Load())
 }
