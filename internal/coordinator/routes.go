@@ -21,7 +21,7 @@ func (c *Coordinator) getTableWithLeaders(ctx context.Context) (*routing.Table, 
 	if (last == nil || time.Since(*last) > routeRefreshInterval) && c.lastRouteRefresh.CompareAndSwap(last, new(time.Now())) {
 		var reports nodeReports
 		reports, table = c.collectReports(ctx)
-		c.planTurns(table.State, reports)
+		c.planTurns(table, reports)
 	}
 	return table, nil
 }

@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/control/routing"
 )
 
 // journal/turns-by-load.md has the measurements behind these constants.
@@ -22,7 +24,7 @@ const (
 	// It is above what a lone caller can cause. Turns continue down to half of it.
 	minBatchSize = 6
 	// Turns grow from highProcessorUse on, and shrink below lowProcessorUse.
-	highProcessorUse, lowProcessorUse = 0.85, 0.6
+	highProcessorUse, lowProcessorUse = 0.85, 0.7
 	// A turn shrinks once it has been needless for minHoldTime, in which the clients have learned of the last change.
 	// If it has to grow again within relapseWindow, it next stays holdTimeFactor times as long.
 	minHoldTime, maxHoldTime, relapseWindow = 2 * time.Second, 512 * time.Second, 10 * time.Second
@@ -33,31 +35,47 @@ func canTakeTurns(state *metadata.State) bool {
 	return min(len(state.Shards), len(state.Nodes)/max(1, state.ReplicaCount)) >= minTurnCoverSize
 }
 
-// clusterLoad is the load of the median node, so that a few slow or busy machines make no query wait.
+// clusterLoad is what the turns depend on. A single slow or busy machine changes none of it.
 type clusterLoad struct {
+	// processorUse is that of the median voter of the busiest shard, because every query needs every shard.
 	processorUse float64
-	queueDelay   time.Duration
+	// queueDelay is that of the median node.
+	queueDelay time.Duration
 	// queryRate is the index queries per second of all nodes.
 	queryRate float64
 }
 
-func computeClusterLoad(reports nodeReports) (load clusterLoad) {
-	var uses []float64
+func computeClusterLoad(shards []routing.Shard, reports nodeReports) (load clusterLoad) {
 	var delays []time.Duration
 	for _, report := range reports {
 		if own := report.GetLoad(); own != nil {
-			uses = append(uses, float64(own.ProcessorUse))
 			delays = append(delays, time.Duration(own.QueueDelayUs)*time.Microsecond)
 			load.queryRate += float64(own.QueryRate)
 		}
 	}
-	if len(uses) > 0 {
-		slices.Sort(uses)
-		slices.Sort(delays)
-		load.processorUse, load.queueDelay = uses[len(uses)/2], delays[len(delays)/2]
-		load.queryRate *= float64(len(reports)) / float64(len(uses)) // Nodes of release 0.6.0 report no load.
+	if len(delays) == 0 {
+		return load
+	}
+	load.queueDelay = computeUpperMedian(delays)
+	load.queryRate *= float64(len(reports)) / float64(len(delays)) // Nodes of release 0.6.0 report no load.
+	for _, shard := range shards {
+		var uses []float64
+		for _, voter := range shard.Voters {
+			if own := reports[voter].GetLoad(); own != nil {
+				uses = append(uses, float64(own.ProcessorUse))
+			}
+		}
+		load.processorUse = max(load.processorUse, computeUpperMedian(uses))
 	}
 	return load
+}
+
+// computeUpperMedian sorts values, and returns 0 if there are none.
+func computeUpperMedian[T cmp.Ordered](values []T) (median T) {
+	if slices.Sort(values); len(values) > 0 {
+		median = values[len(values)/2]
+	}
+	return median
 }
 
 // isBatchFull reports whether turns of duration have enough queries. Turns up to current, which are in use, need half.
@@ -133,11 +151,11 @@ func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
 }
 
 // planTurns takes the current reports of all nodes. If most are missing, an overload may be the cause, so it changes nothing.
-func (c *Coordinator) planTurns(state *metadata.State, reports nodeReports) {
-	if !canTakeTurns(state) || 2*len(reports) <= len(state.Nodes) {
+func (c *Coordinator) planTurns(table *routing.Table, reports nodeReports) {
+	if !canTakeTurns(table.State) || 2*len(reports) <= len(table.State.Nodes) {
 		return
 	}
-	if load := computeClusterLoad(reports); c.turnPlanner.update(time.Now(), load) {
+	if load := computeClusterLoad(table.Shards, reports); c.turnPlanner.update(time.Now(), load) {
 		c.logger.Info("changed the turn for which index queries are batched", "turn", c.turnPlanner.getDuration(),
 			"processor_percent", int(100*load.processorUse), "queue_delay", load.queueDelay, "query_rate", int(load.queryRate))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -39,7 +40,7 @@ func TestTurnsFollowTheLoad(t *testing.T) {
 		{"few queries", clusterLoad{1, time.Second, 400}, []int64{0, 0, 0}},
 		{"many queries", clusterLoad{0.8, 5 * time.Millisecond, 20_000}, []int64{3, 3, 3}},
 		{"saturated processors", clusterLoad{0.9, 0, 5000}, []int64{6, 12, 12}},
-		{"busy processors", clusterLoad{0.7, 0, 5000}, []int64{12, 12, 12}},
+		{"busy processors", clusterLoad{0.75, 0, 5000}, []int64{12, 12, 12}},
 		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3}},
 		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{6, 6, 6}},
 		{"lone caller", clusterLoad{1, 0, 100}, []int64{6, 0, 0}},
@@ -71,18 +72,20 @@ func TestTurnThatRemovesItsCauseSeldomShrinks(t *testing.T) {
 func TestMissingReportsEndNoBatches(t *testing.T) {
 	f := newFixture(t, 15)
 	f.turnPlanner.adoptDuration(time.Now().Add(-time.Hour), maxTurnDuration)
-	f.planTurns(f.metadata.state.Load(), nodeReports{1: {}})
+	f.planTurns(f.router.GetTable(), nodeReports{1: {}})
 	require.Equal(t, maxTurnDuration, f.turnPlanner.getDuration())
 }
 
-func TestClusterLoadIsThatOfTheMedianNode(t *testing.T) {
+func TestClusterLoadIsThatOfTheBusiestShard(t *testing.T) {
 	reports := nodeReports{}
 	for i, load := range []*peerpb.NodeLoad{
 		{ProcessorUse: 1, QueueDelayUs: 90_000, QueryRate: 100}, {ProcessorUse: 0.5, QueueDelayUs: 1000, QueryRate: 200},
-		{ProcessorUse: 0.25}, nil,
+		{ProcessorUse: 0.25}, {ProcessorUse: 0.25, QueueDelayUs: 1000}, {ProcessorUse: 0.875}, nil,
 	} {
 		reports[transport.NodeID(i+1)] = &peerpb.NodeReport{Load: load}
 	}
-	require.Equal(t, clusterLoad{0.5, time.Millisecond, 400}, computeClusterLoad(reports))
-	require.Zero(t, computeClusterLoad(nil))
+	shards := []routing.Shard{{Voters: []transport.NodeID{1, 2, 3}}, {Voters: []transport.NodeID{4, 5, 7}}, {}}
+	require.Equal(t, clusterLoad{0.5, time.Millisecond, 360}, computeClusterLoad(shards[:1], reports))
+	require.InDelta(t, 0.875, computeClusterLoad(shards, reports).processorUse, 0, "one of its voters is down")
+	require.Zero(t, computeClusterLoad(shards, nil))
 }
