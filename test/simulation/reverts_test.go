@@ -48,6 +48,11 @@ func listReverts() []revert {
 		{"mixed-files", slices.Concat(
 			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
 			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
+		{"read-at-own-bound", replaceText("replication/replica/quorum_read.go",
+			"2*len(read.voterIDs) > voterCount && index != 0", "index != 0")},
+		{"read-at-peer-bound", replaceText("replication/replica/quorum_read.go",
+			"max(read.highestBound, bound)", "bound")},
+		{"read-skips-its-keys", replaceText("shard/unapplied.go", "*last = max(*last, index)", "_ = last")},
 		{"leaderless-child", returnEarly("replication/replica/transfer.go", "createMissingVoters()", "")},
 		{"split-lost-to-snapshot", returnEarly(install, "findUnappliedSplit(staged StagedSnapshot) (index uint64)", "0")},
 		{"split-lost-to-removal", returnEarly("node/replicas.go", "Frozen(group membership.GroupID) bool", "false")},

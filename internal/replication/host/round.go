@@ -94,14 +94,13 @@ func (h *Host) takeRound() (groups []*Group) {
 	}
 	now := time.Now()
 	if dueAt := r.lastRoundAt.Add(r.getInterval()); now.Before(dueAt) {
-		if r.timer == nil {
-			r.timer = time.AfterFunc(dueAt.Sub(now), h.startScheduledRound)
-		} else if r.scheduledAt.IsZero() || dueAt.Before(r.scheduledAt) {
-			r.timer.Reset(dueAt.Sub(now))
-		} else {
-			return nil
+		if r.scheduledAt.IsZero() || dueAt.Before(r.scheduledAt) {
+			if r.scheduledAt = dueAt; r.timer == nil {
+				r.timer = time.AfterFunc(dueAt.Sub(now), h.startScheduledRound)
+			} else {
+				r.timer.Reset(dueAt.Sub(now))
+			}
 		}
-		r.scheduledAt = dueAt
 		return nil
 	}
 	if r.requestCount >= busyRequestCount {

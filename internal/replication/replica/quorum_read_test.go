@@ -17,9 +17,9 @@ func (d *driver) followQuorumLeader(commands ...string) {
 	d.pending.Messages = nil
 }
 
-// receiveBound delivers a follower's message of term 2 for the read id.
-func (d *driver) receiveBound(kind Kind, from, id, durableIndex uint64) {
-	d.receiveKind(kind, 0, from, 2, &raftpb.Message{
+// receiveBound delivers a message of follower 3 in term 2 for the read id.
+func (d *driver) receiveBound(kind Kind, id, durableIndex uint64) {
+	d.receiveKind(kind, 0, 3, 2, &raftpb.Message{
 		Index: &durableIndex, Commit: &durableIndex, Context: binary.LittleEndian.AppendUint64(nil, id),
 	})
 }
@@ -43,7 +43,7 @@ func TestQuorumReads(t *testing.T) {
 			d.followQuorumLeader("a", "b")
 			d.step(RequestReadIndex{ID: 7})
 			d.requireBounds(KindBoundRequest, initialIndex+2, initialIndex+2)
-			d.receiveBound(KindBoundResponse, 3, 7, initialIndex+1)
+			d.receiveBound(KindBoundResponse, 7, initialIndex+1)
 			require.Equal(d, []ReadIndex{{ID: 7, Index: initialIndex + 2}}, d.pending.ReadIndexes)
 			require.EqualValues(d, initialIndex+1, d.replica.GetStatus().CommitIndex)
 			d.requireSent(raftpb.MsgAppResp)
@@ -51,7 +51,7 @@ func TestQuorumReads(t *testing.T) {
 		"follower reports the sync that a reader awaits": func(d *driver) {
 			d.followQuorumLeader("a")
 			d.receiveAppend(2, 2, wal.EntryID{Index: initialIndex + 1, Term: 2}, initialIndex, "b")
-			d.receiveBound(KindBoundRequest, 3, 7, initialIndex+2)
+			d.receiveBound(KindBoundRequest, 7, initialIndex+2)
 			d.requireBounds(KindBoundResponse, initialIndex+1)
 			d.syncWrites()
 			d.requireBounds(KindBoundResponse, initialIndex+2)
@@ -59,29 +59,29 @@ func TestQuorumReads(t *testing.T) {
 		},
 		"followers leave a membership change to the leader": func(d *driver) {
 			d.followQuorumLeader(addLearnerCommand, "a")
-			d.receiveBound(KindBoundRequest, 3, 7, initialIndex+2)
+			d.receiveBound(KindBoundRequest, 7, initialIndex+2)
 			require.EqualValues(d, initialIndex, d.replica.GetStatus().CommitIndex)
 		},
 		"bound covers the vote floor": func(d *driver) {
 			d.followQuorumLeader("a")
 			d.step(Confirm{VoteFloor: wal.EntryID{Index: initialIndex + 5, Term: 2}})
-			d.receiveBound(KindBoundRequest, 3, 7, 0)
+			d.receiveBound(KindBoundRequest, 7, 0)
 			d.requireBounds(KindBoundResponse, initialIndex+5)
 		},
 		"replica with a vote floor of a later term does not count": func(d *driver) {
 			d.followQuorumLeader("a")
 			d.step(Confirm{VoteFloor: wal.EntryID{Index: initialIndex + 1, Term: 3}})
-			d.receiveBound(KindBoundRequest, 3, 7, 0)
+			d.receiveBound(KindBoundRequest, 7, 0)
 			d.requireBounds(KindBoundResponse)
 			d.step(RequestReadIndex{ID: 8})
-			d.receiveBound(KindBoundResponse, 3, 8, initialIndex+1)
+			d.receiveBound(KindBoundResponse, 8, initialIndex+1)
 			require.Empty(d, d.pending.ReadIndexes)
 		},
 		"unconfirmed replica reports no bound": func(d *driver) {
 			d.followQuorumLeader("a")
 			d.crash()
 			d.environment.RequiresConfirmation = true
-			d.receiveBound(KindBoundRequest, 3, 7, initialIndex+1)
+			d.receiveBound(KindBoundRequest, 7, initialIndex+1)
 			d.step(RequestReadIndex{ID: 8})
 			require.Empty(d, d.pending.Messages)
 		},
