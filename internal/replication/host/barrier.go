@@ -167,10 +167,15 @@ func (g *Group) resendBarrier() {
 	}
 }
 
-// confirmBarrier also gives the read index to the barriers that were sent earlier.
+// confirmBarrier also gives the read index to the barriers that were sent earlier, unless they have a lower one.
 func (g *Group) confirmBarrier(read replica.ReadIndex) {
-	state := &g.barriers
-	count := slices.IndexFunc(state.inFlight, func(b *barrier) bool { return b.id == read.ID }) + 1
+	state, hasID := &g.barriers, func(b *barrier) bool { return b.id == read.ID }
+	for _, b := range state.confirmed[:slices.IndexFunc(state.confirmed, hasID)+1] {
+		if read.Index < b.read.Index {
+			b.read = read
+		}
+	}
+	count := slices.IndexFunc(state.inFlight, hasID) + 1
 	if count == 0 {
 		return
 	}

@@ -86,3 +86,16 @@ func TestBarrierAsksAgainAfterAMembershipChange(t *testing.T) {
 	c.heal()
 	c.waitUntil("the barrier is done", joined.IsDone)
 }
+
+func TestLowerReadIndexReleasesTheBarriersUpToItsOwn(t *testing.T) {
+	g := &Group{}
+	for id := range uint64(3) {
+		g.barriers.confirmed = append(g.barriers.confirmed, &barrier{
+			id: id, waiterCount: 1, read: replica.ReadIndex{ID: id, Index: 20}, done: make(chan struct{}),
+		})
+	}
+	g.confirmBarrier(replica.ReadIndex{ID: 1, Index: 19})
+	g.barriers.releaseThrough(19)
+	require.Len(t, g.barriers.confirmed, 1)
+	require.EqualValues(t, 2, g.barriers.confirmed[0].id)
+}

@@ -69,7 +69,7 @@ type Outcome struct {
 }
 
 // ReadIndex says that no entry after Index was committed when ID was first requested, except perhaps those of Undecided.
-// The entry at Index may not be committed yet.
+// The entry at Index may not be committed yet, and a lower Index for the same ID may follow.
 type ReadIndex struct {
 	ID, Index uint64
 	Undecided Undecided

@@ -125,7 +125,7 @@ func (m *readModel) checkReads(d *driver) {
 	reads := m.reads[d]
 	for _, confirmed := range d.pending.ReadIndexes {
 		for i := range slices.IndexFunc(reads, func(read modelRead) bool { return read.id == confirmed.ID }) + 1 {
-			reads[i].index = cmp.Or(reads[i].index, confirmed.Index)
+			reads[i].index = min(cmp.Or(reads[i].index, confirmed.Index), confirmed.Index)
 		}
 	}
 	if d.pending.AreReadIndexesVoid {

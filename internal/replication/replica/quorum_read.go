@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -21,7 +22,7 @@ const MaxPendingReads = 8
 type quorumState struct {
 	// isActive means that the leader of the term has sent FlagQuorumReads.
 	isActive bool
-	// pending is in the order of the requests.
+	// pending holds the latest requests, in their order.
 	pending []pendingRead
 	// peerDurableIndex is the highest entry of the term that another voter has stored as a follower.
 	peerDurableIndex uint64
@@ -32,11 +33,27 @@ type quorumState struct {
 // pendingRead collects the bounds for one RequestReadIndex.
 type pendingRead struct {
 	id uint64
-	// voterIDs have reported bounds of at most highestBound.
-	voterIDs     []uint64
-	highestBound uint64
+	// voterIDs have reported a bound.
+	voterIDs []uint64
 	// leaderBound is zero until the leader has reported.
-	leaderBound uint64
+	leaderBound                               uint64
+	lowestFollowerBound, highestFollowerBound uint64
+	// index is the lowest read index so far.
+	index uint64
+}
+
+// computeIndex returns zero unless the bounds prove a read index. Only an entry of the
+// current term covers the commits of earlier ones, so a bound of zero proves nothing.
+func (p *pendingRead) computeIndex(voterCount int) uint64 {
+	switch {
+	case 2*len(p.voterIDs) <= voterCount:
+		return 0
+	case voterCount != 3:
+		return p.leaderBound
+	case len(p.voterIDs) == 3 && p.leaderBound != 0:
+		return max(p.leaderBound, p.lowestFollowerBound)
+	}
+	return max(p.leaderBound, p.highestFollowerBound)
 }
 
 // resetQuorumReads follows a change of the term or the membership.
@@ -77,7 +94,8 @@ func (r *Replica) getReadBound() (bound uint64, isKnown bool) {
 func (r *Replica) requestQuorumRead(id uint64) {
 	q := &r.quorum
 	if !slices.ContainsFunc(q.pending, func(read pendingRead) bool { return read.id == id }) {
-		q.pending = append(slices.Delete(q.pending, 0, max(len(q.pending)+1-MaxPendingReads, 0)), pendingRead{id: id})
+		q.pending = slices.Delete(q.pending, 0, max(len(q.pending)+1-MaxPendingReads, 0))
+		q.pending = append(q.pending, pendingRead{id: id, lowestFollowerBound: math.MaxUint64, index: math.MaxUint64})
 	}
 	context := binary.LittleEndian.AppendUint64(nil, id)
 	for _, member := range r.applied.Members {
@@ -128,25 +146,22 @@ func (r *Replica) handleBound(incoming Message) {
 	}
 }
 
-// countBound confirms the read id, once a majority has reported. That also ends the earlier reads.
+// countBound confirms the read id, once a majority has reported. The last voter may then lower its index.
 func (r *Replica) countBound(id, from, bound uint64, isFromLeader bool) {
 	q := &r.quorum
 	position := slices.IndexFunc(q.pending, func(read pendingRead) bool { return read.id == id })
 	if position < 0 || !r.applied.FindReplica(from).IsVoter() || slices.Contains(q.pending[position].voterIDs, from) {
 		return
 	}
-	read, voterCount := &q.pending[position], r.applied.CountVoters()
-	read.voterIDs, read.highestBound = append(read.voterIDs, from), max(read.highestBound, bound)
-	if isFromLeader {
+	read := &q.pending[position]
+	if read.voterIDs = append(read.voterIDs, from); isFromLeader {
 		read.leaderBound = bound
+	} else {
+		read.lowestFollowerBound = min(read.lowestFollowerBound, bound)
+		read.highestFollowerBound = max(read.highestFollowerBound, bound)
 	}
-	index := read.leaderBound
-	if voterCount == 3 {
-		index = read.highestBound
-	}
-	// Only an entry of this term covers the commits of earlier ones.
-	if 2*len(read.voterIDs) > voterCount && index != 0 {
-		q.pending = slices.Delete(q.pending, 0, position+1)
+	if index := read.computeIndex(r.applied.CountVoters()); index != 0 && index < read.index {
+		read.index = index
 		r.reportReadIndex(id, index)
 	}
 }

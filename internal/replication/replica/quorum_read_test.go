@@ -48,6 +48,21 @@ func TestQuorumReads(t *testing.T) {
 			require.EqualValues(d, initialIndex+1, d.replica.GetStatus().CommitIndex)
 			d.requireSent(raftpb.MsgAppResp)
 		},
+		"last voter excludes an entry that only one follower has": func(d *driver) {
+			d.followQuorumLeader("a", "b")
+			d.step(RequestReadIndex{ID: 7})
+			d.receiveBound(KindBoundResponse, 7, initialIndex+1)
+			d.receiveKind(KindBoundResponse, FlagQuorumReads, 2, 2, &raftpb.Message{
+				Index: new(uint64(initialIndex)), Context: binary.LittleEndian.AppendUint64(nil, 7),
+			})
+			require.Equal(d, []ReadIndex{{ID: 7, Index: initialIndex + 2}, {ID: 7, Index: initialIndex + 1}}, d.pending.ReadIndexes)
+		},
+		"followers without an entry of the term prove nothing": func(d *driver) {
+			d.followQuorumLeader()
+			d.step(RequestReadIndex{ID: 7})
+			d.receiveBound(KindBoundResponse, 7, 0)
+			require.Empty(d, d.pending.ReadIndexes)
+		},
 		"follower reports the sync that a reader awaits": func(d *driver) {
 			d.followQuorumLeader("a")
 			d.receiveAppend(2, 2, wal.EntryID{Index: initialIndex + 1, Term: 2}, initialIndex, "b")
