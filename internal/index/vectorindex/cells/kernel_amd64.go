@@ -33,7 +33,21 @@ func init() {
 	if hasVNNI {
 		estimateScores, matchTags, expandMasks = estimateScoresVNNI, matchTagsAVX512, expandMasksAVX512
 	}
+	if hasVNNI && cpu.X86.HasAVX512VPOPCNTDQ {
+		estimateScores = estimateScoresAVX512
+	}
 }
+
+func estimateScoresAVX512(query, records []byte, positions []uint32, scores []float32, e estimator) {
+	if len(query) == 64 {
+		estimateWordScoresAVX512(query, records, positions, scores, e)
+	} else {
+		estimateScoresVNNI(query, records, positions, scores, e)
+	}
+}
+
+// estimateWordScoresAVX512 is estimateScores for codes of 64 bits.
+func estimateWordScoresAVX512(query, records []byte, positions []uint32, scores []float32, e estimator)
 
 func estimateScoresVNNI(query, records []byte, positions []uint32, scores []float32, e estimator)
 

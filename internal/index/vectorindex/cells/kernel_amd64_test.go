@@ -24,6 +24,9 @@ func init() {
 		otherEstimateKernels, otherTagKernels =
 			append(otherEstimateKernels, estimateScoresAVX2), append(otherTagKernels, matchTagsAVX2)
 	}
+	if hasVNNI {
+		otherEstimateKernels = append(otherEstimateKernels, estimateScoresVNNI)
+	}
 }
 
 func TestMaskKernelsAgree(t *testing.T) {

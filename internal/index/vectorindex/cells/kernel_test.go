@@ -42,7 +42,10 @@ func TestEstimateKernelsAgree(t *testing.T) {
 			writeFactors(records[(i+1)*recordBytes-factorBytes:], float32(i-20), float32(i%5+1))
 		}
 		positions := append(generateSlice(70, func() uint32 { return random.Uint32N(recordCount) }), 0)
-		for _, count := range []int{0, 1, 4, 30, len(positions)} {
+		for position := range uint32(recordCount) {
+			positions = append(positions, position)
+		}
+		for _, count := range []int{0, 1, 4, 15, 16, 17, 30, len(positions)} {
 			e := estimator{base: 3, offsetWeight: 2, sumWeight: 0.5, scaleWeight: -7, squareWeight: 4}
 			expected := make([]float32, len(positions))
 			estimateScoresPortable(query, records, positions, expected[:count], e)
@@ -111,5 +114,26 @@ func BenchmarkEstimateScores(b *testing.B) {
 				estimateScores(query, records, positions, scores, estimator{})
 			}
 		})
+	}
+}
+
+// BenchmarkWordScores times codes of 64 bits in the cache, in calls for 8 rows of a cell and for all centroids.
+func BenchmarkWordScores(b *testing.B) {
+	const recordCount = 15_000
+	random := rand.New(rand.NewPCG(1, 2))
+	query := generateSlice(64, func() byte { return byte(random.Uint32()) })
+	records := generateSlice(recordCount*getRecordBytes(64), func() byte { return byte(0x30 + random.IntN(16)) })
+	positions, scores := make([]uint32, recordCount), make([]float32, recordCount)
+	for i := range positions {
+		positions[i] = uint32(i)
+	}
+	for index, kernel := range append(slices.Clone(otherEstimateKernels), estimateScores) {
+		for _, count := range []int{8, recordCount} {
+			b.Run("kernel="+strconv.Itoa(index)+"/count="+strconv.Itoa(count), func(b *testing.B) {
+				for b.Loop() {
+					kernel(query, records, positions, scores[:count], estimator{sumWeight: 1})
+				}
+			})
+		}
 	}
 }

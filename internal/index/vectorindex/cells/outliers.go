@@ -1,6 +1,10 @@
 package cells
 
-import "math"
+import (
+	"math"
+
+	"github.com/lagbound/lagbound/internal/base/vector"
+)
 
 // An outlier is so far from its cell's centroid that the order of the cells says little about it. The cosine between
 // its residual and the direction of the query is taken to be at most outlierDeviations standard deviations of a random
@@ -26,6 +30,7 @@ func (c *Cursor) RestrictToOutliers(maxDistance, outlierRatio, wideRatio float32
 	c.preferred = c.preferred[:0]
 	r.endRanking()
 	maxScore := c.computeMaxScore(maxDistance)
+	vector.PrefetchRows(p.cells, 1, r.measuring)
 	r.measureCells(p, r.measuring, func(scored entry) {
 		selected := &p.cells[scored.getNumber()]
 		if !(c.boundOutlierScore(selected, scored.getScore(), p.meanScales[scored.getNumber()] > maxScale) > maxScore) {

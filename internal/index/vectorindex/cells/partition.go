@@ -100,6 +100,8 @@ type Partition struct {
 	centroidRecords    recordTable
 	// meanScales holds the geometric mean of each cell's scales, and scaleRatios their maximum divided by it.
 	meanScales, scaleRatios []float32
+	// scoreTerms repeats what the ranking needs of each cell, in an eighth of the memory.
+	scoreTerms []scoreTerms
 	// maxErrors caches the bits of each cell's Host.ComputeMaxError. Cursors fill it with atomic stores.
 	maxErrors []uint32
 
@@ -259,7 +261,7 @@ func (p *Partition) growCells(cellCount int) error {
 	for err == nil && len(p.cells) < cellCount {
 		p.freeCells, p.cells = append(p.freeCells, uint32(len(p.cells))), append(p.cells, cell{})
 		p.meanScales, p.scaleRatios = append(p.meanScales, 0), append(p.scaleRatios, 0)
-		p.maxErrors = append(p.maxErrors, unknownError)
+		p.maxErrors, p.scoreTerms = append(p.maxErrors, unknownError), append(p.scoreTerms, scoreTerms{})
 	}
 	return err
 }

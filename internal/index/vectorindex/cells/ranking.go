@@ -189,16 +189,27 @@ func (r *ranking) measureRefinedCells(p *Partition) {
 func (r *ranking) measureCells(p *Partition, ids []uint32, visit func(entry)) {
 	r.sums = slices.Grow(r.sums[:0], len(ids))[:len(ids)]
 	r.measuredCount += len(ids)
-	vector.PrefetchRows(p.cells, 1, ids)
+	vector.PrefetchRows(p.scoreTerms, 1, ids)
 	vector.MultiplyComponents(r.query.components, p.centroidComponents.Items, ids, r.sums)
+	hasStoredPenalties := r.hasStoredOffsets(p)
 	for i, id := range ids {
-		c := &p.cells[id]
+		c := &p.scoreTerms[id]
 		score := -r.query.step * c.step * float32(r.sums[i])
 		if !r.isProduct {
 			score = c.computeSquaredDistance(r.query, r.sums[i])
 		}
-		visit(newEntry(score+r.computePenalty(c, len(r.query.values)), id))
+		penalty := c.penalty
+		if !hasStoredPenalties {
+			penalty = r.computePenalty(&p.cells[id], len(r.query.values))
+		}
+		visit(newEntry(score+penalty, id))
 	}
+}
+
+// scoreTerms holds a cell's centroid, and the result of computePenalty for a ranking that hasStoredOffsets.
+type scoreTerms struct {
+	centroid
+	penalty float32
 }
 
 // scaleSummary describes the scales of the codes in a cell.
@@ -224,6 +235,7 @@ func (s *scaleSummary) estimateGeometricMean(rowCount int32) float32 {
 func (p *Partition) summarizeScales(id uint32) {
 	c, stored := &p.cells[id], ranking{isProduct: p.config.Metric == vector.Dot}
 	p.centroidRecords.setOffset(id, roundFactor(stored.computeOffset(c, p.space.getLength())))
+	p.scoreTerms[id] = scoreTerms{c.centroid, stored.computePenalty(c, p.space.getLength())}
 	p.meanScales[id] = c.scales.estimateGeometricMean(c.rowCount)
 	p.scaleRatios[id], p.maxErrors[id] = c.scales.maximum/p.meanScales[id], unknownError
 }
