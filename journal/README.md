@@ -81,6 +81,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Filter planner](filter-planner.md)
 - [Cells and the search planner](cells.md)
 - [The cost of a vector search](search-cost.md)
+- [The ranking of cells at 64 dimensions](ranking-at-64-dimensions.md)
 - [Recall in production](live-recall.md)
 - [Vector codes and kernels](vector-kernels.md)
 - [Shorter codes at 768 dimensions](short-codes.md)

@@ -70,7 +70,7 @@ func (e *estimator) computeScore(sum int32, factors []byte) float32 {
 const selectionUnit = 32
 
 // selectRangePortable stores the indexes of the scores that are neither at most low nor above high, and returns
-// their number. The length of scores is a multiple of selectionUnit.
+// their number. The length of scores is a multiple of selectionUnit. indexes is as long, and may all be overwritten.
 func selectRangePortable(scores []float32, low, high float32, indexes []uint32) (count int) {
 	for i, score := range scores {
 		if !(score <= low) && !(score > high) {

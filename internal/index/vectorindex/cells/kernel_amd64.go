@@ -32,6 +32,7 @@ func init() {
 	}
 	if hasVNNI {
 		estimateScores, matchTags, expandMasks = estimateScoresVNNI, matchTagsAVX512, expandMasksAVX512
+		selectRange = selectRangeAVX512
 	}
 	if hasVNNI && cpu.X86.HasAVX512VPOPCNTDQ {
 		estimateScores = estimateScoresAVX512
@@ -59,6 +60,8 @@ func estimateScoresAVX2(query, records []byte, positions []uint32, scores []floa
 func estimateSplitScoresAVX2(query, heads, tails []byte, tailBytes int, positions []uint32, scores []float32, e estimator)
 
 func selectRangeAVX2(scores []float32, low, high float32, indexes []uint32) (count int)
+
+func selectRangeAVX512(scores []float32, low, high float32, indexes []uint32) (count int)
 
 func matchTagsAVX512(tags []uint16, ranges []tags.Range, blocks, masks []uint32)
 

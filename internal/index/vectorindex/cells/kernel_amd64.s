@@ -327,6 +327,43 @@ GLOBL laneIndexes<>(SB), RODATA|NOPTR, $16
 	POPCNTL       AX, AX; \
 	ADDQ          AX, DX
 
+// SELECT_16 appends the indexes in Z0 of the 16 scores at offset that are neither at most Z2 nor above Z3.
+#define SELECT_16(offset) \
+	VMOVUPS       offset(SI)(CX*4), Z1; \
+	VCMPPS        $0x16, Z2, Z1, K1; \
+	VCMPPS        $0x1a, Z3, Z1, K1, K1; \
+	VPCOMPRESSD.Z Z0, K1, Z1; \
+	VMOVDQU32     Z1, (DI)(DX*4); \
+	KMOVW         K1, AX; \
+	POPCNTL       AX, AX; \
+	ADDQ          AX, DX; \
+	VPADDD        Z4, Z0, Z0
+
+TEXT ·selectRangeAVX512(SB), NOSPLIT, $0-64
+	MOVQ         scores_base+0(FP), SI
+	MOVQ         scores_len+8(FP), R8
+	VBROADCASTSS low+24(FP), Z2
+	VBROADCASTSS high+28(FP), Z3
+	MOVQ         indexes_base+32(FP), DI
+	VPMOVZXBD    laneIndexes<>(SB), Z0
+	MOVL         $16, AX
+	VPBROADCASTD AX, Z4
+	XORQ         DX, DX
+	XORQ         CX, CX
+	JMP          test
+
+next:
+	SELECT_16(0)
+	SELECT_16(64)
+	ADDQ $32, CX
+
+test:
+	CMPQ CX, R8
+	JL   next
+	VZEROUPPER
+	MOVQ DX, count+56(FP)
+	RET
+
 TEXT ·expandMasksAVX512(SB), NOSPLIT, $0-80
 	MOVQ         blocks_base+0(FP), R10
 	MOVQ         blocks_len+8(FP), R11

@@ -103,5 +103,7 @@ func TestFloatKernelsAgree(t *testing.T) {
 		expectedIndexes, indexes := make([]uint32, length), make([]uint32, length)
 		require.Equal(t, selectRangePortable(others, -2, 5, expectedIndexes), selectRangeAVX2(others, -2, 5, indexes))
 		require.Equal(t, expectedIndexes, indexes)
+		count := selectRangePortable(others, -2, 5, expectedIndexes)
+		require.Equal(t, expectedIndexes[:count], indexes[:selectRange(others, -2, 5, indexes)])
 	}
 }

@@ -32,8 +32,9 @@ type ranking struct {
 	ids    []uint32
 	bounds []float32
 	// Every cell whose bound is at most cutoff is in refined or has been measured.
-	cutoff      float32
-	cutoffs     []float32
+	cutoff float32
+	// cutoffs holds the sampled bounds that remain. The next is at cutoffIndex in the order of all.
+	cutoffs     entryHeap
 	cutoffIndex int
 	// refined holds the bounds from whole codes, if those have tails.
 	refined, measured entryHeap
@@ -64,9 +65,8 @@ func (r *ranking) begin(p *Partition, query *point, conditions []tags.Condition,
 	r.addOffsets(p, r.ids, r.bounds)
 	r.cutoffs = r.cutoffs[:0]
 	for i := 0; i < len(r.bounds); i += len(r.bounds)/cutoffCount + 4 {
-		r.cutoffs = append(r.cutoffs, r.bounds[i])
+		r.cutoffs.Push(newEntry(r.bounds[i], 0))
 	}
-	slices.Sort(r.cutoffs)
 	r.cutoff, r.cutoffIndex, r.measuredCount, r.refinedCount = float32(math.Inf(-1)), 0, 0, 0
 }
 
@@ -139,6 +139,7 @@ func (r *ranking) pop(p *Partition) (_ entry, exists bool) {
 		case len(r.refined) > 0 && !(r.refined[0].getScore() > lowestScore):
 			r.measureRefinedCells(p)
 		case len(r.measured) > 0 && !(r.measured[0].getScore() > r.cutoff):
+			r.prefetchNextCells(p)
 			return r.measured.Pop(), true
 		case r.cutoff > math.MaxFloat32:
 			return 0, false
@@ -146,6 +147,16 @@ func (r *ranking) pop(p *Partition) (_ entry, exists bool) {
 			r.raiseCutoff(p)
 		}
 	}
+}
+
+// prefetchNextCells loads the cells of the first levels of the heap, which include the next results of pop.
+func (r *ranking) prefetchNextCells(p *Partition) {
+	var ids [7]uint32
+	count := min(len(ids), len(r.measured))
+	for i, scored := range r.measured[:count] {
+		ids[i] = scored.getNumber()
+	}
+	vector.PrefetchRows(p.cells, 1, ids[:count])
 }
 
 // endRanking makes pop return no further cell.
@@ -157,8 +168,11 @@ func (r *ranking) endRanking() {
 func (r *ranking) raiseCutoff(p *Partition) {
 	previous := r.cutoff
 	r.cutoff = float32(math.Inf(1))
-	if r.cutoffIndex < len(r.cutoffs) {
-		r.cutoff = r.cutoffs[r.cutoffIndex]
+	if len(r.cutoffs) > 0 {
+		r.cutoff = r.cutoffs.Pop().getScore()
+	}
+	for range min(r.cutoffIndex/2, len(r.cutoffs)) {
+		r.cutoffs.Pop()
 	}
 	r.cutoffIndex += 1 + r.cutoffIndex/2
 	ids := listIndexesInRange(r.measuring, r.bounds, previous, r.cutoff)
