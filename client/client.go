@@ -72,13 +72,13 @@ type Config struct {
 // program needs only one. It stays with the first cluster that responds at one of
 // Config.Endpoints, and treats a node of any other cluster as unavailable.
 type Client struct {
-	config   Config
-	pool     *endpointPool
-	router   *router
-	combiner combiner
-	pacers   *readPacers
+	config Config
+	pool   *endpointPool
+	router *router
+	pacers *readPacers
 	// queryGate is for the index queries that need all shards.
 	queryGate *shardGate
+	combiner  writeCombiner
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}
@@ -105,7 +105,7 @@ func New(config Config) (*Client, error) {
 		uploadSlot: make(chan struct{}, 1),
 	}
 	client.router = &router{client: client}
-	client.combiner.queues = map[queueKey]*writeQueue{}
+	client.combiner.Send = client.sendParts
 	return client, nil
 }
 

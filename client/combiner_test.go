@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +12,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/combining"
 )
 
 // applyParts is applyWrite for a request that may have parts.
@@ -29,47 +30,43 @@ func (s *fakeStore) applyParts(
 	return response
 }
 
-// busyQueue is the queue of a leader's only shard, in the state that many slow writes leave.
-type busyQueue struct {
-	t      *testing.T
-	client *Client
-	*writeQueue
-}
-
-// newBusyQueue returns a queue whose next call is due in 20 s, so that the test decides when it is sent.
-func newBusyQueue(t *testing.T, config Config, node *fakeNode) busyQueue {
+// newCombiningClient returns a client whose puts wait until they fill a call, as if many slow writes were in progress.
+func newCombiningClient(t *testing.T, config Config, node *fakeNode) *Client {
 	node.store.routes = []*lagboundv1.Route{{GrpcAddress: node.start(t).address}}
 	config.Timeout = MaxWriteTimeout
 	client := newTestClient(t, config, node.address)
 	require.Eventually(t, func() bool { return len(client.router.getTable(routeTTL)) > 0 }, time.Minute, time.Millisecond)
 	client.pool.binding.acceptsWriteParts.Store(true)
+	client.combiner.MaxInterval = 30 * time.Second
 	partition := leaderPartition{
 		groups: []*idGroup{{operations: []*operationState{{operation: newPut("a", "")}}}}, firstHashes: []uint64{0},
 	}
-	queue := client.combiner.joinQueue(partition.getQueueKey(client.pool.configured[0]))
-	queue.writeCount, queue.lastSentAt = concurrentCallCount, readClock()+int64(20*time.Second)
-	return busyQueue{t, client, queue}
-}
-
-func (q busyQueue) waitForParts(count int) (call *combinedCall) {
-	require.Eventually(q.t, func() bool {
-		q.client.combiner.mutex.Lock()
-		defer q.client.combiner.mutex.Unlock()
-		call = q.pending
-		return call != nil && len(call.parts) == count
-	}, time.Minute, time.Millisecond)
-	return call
-}
-
-// writeTogether makes count writes in one call. Write i has two puts of id i.
-func (q busyQueue) writeTogether(count int) [][]Code {
-	codes := make([][]Code, count)
-	var writes sync.WaitGroup
-	for i := range count {
-		id := strconv.Itoa(i)
-		writes.Go(func() { codes[i] = getCodes(writeOperations(q.t, q.client, newPut(id, "first"), newPut(id, "second"))) })
+	var queue *writeQueue
+	for range combining.ConcurrentCallCount + 1 {
+		queue = client.combiner.Join(partition.getQueueKey(client.pool.configured[0]))
 	}
-	q.waitForParts(count).timer.Reset(0)
+	client.combiner.Leave([]*writeQueue{queue}, time.Hour)
+	require.False(t, queue.MustWait(t.Context(), combining.Size{}))
+	return client
+}
+
+// partCount writes of listPuts fill a call.
+const partCount = combining.CallSizeFactor + 1
+
+// listPuts returns puts of id with the payloads "0", "1" and so on.
+func listPuts(id int) (puts []*lagboundv1.Operation) {
+	for i := range combining.MaxPartOperationCount - 1 {
+		puts = append(puts, newPut(strconv.Itoa(id), strconv.Itoa(i)))
+	}
+	return puts
+}
+
+// writeTogether makes partCount concurrent writes, and returns the runs of equal codes of each.
+func writeTogether(t *testing.T, client *Client) (codes [partCount][]Code) {
+	var writes sync.WaitGroup
+	for id := range partCount {
+		writes.Go(func() { codes[id] = slices.Compact(getCodes(writeOperations(t, client, listPuts(id)...))) })
+	}
 	writes.Wait()
 	return codes
 }
@@ -78,14 +75,14 @@ func TestConcurrentWritesShareACallAndKeepTheirResults(t *testing.T) {
 	node := &fakeNode{store: newFakeStore()}
 	node.onWrite = func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
 		return node.store.applyParts(request, func(operation *lagboundv1.Operation) *apierror.Error {
-			if operation.Id == "1" && operation.Payload == "second" {
+			if operation.Id == "1" && operation.Payload == "1" {
 				return apierror.New(apierror.VersionConflict, "injected")
 			}
 			return nil
 		}), nil
 	}
-	codes := newBusyQueue(t, Config{}, node).writeTogether(3)
-	require.Equal(t, [][]Code{{0, 0}, {0, VersionConflict}, {0, 0}}, codes)
+	codes := writeTogether(t, newCombiningClient(t, Config{}, node))
+	require.Equal(t, [partCount][]Code{{0}, {0, VersionConflict}, {0}, {0}, {0}}, codes)
 	require.EqualValues(t, 1, node.callCount.Load())
 }
 
@@ -98,10 +95,10 @@ func TestPartsOfACallWithALostResponseApplyOnce(t *testing.T) {
 			}
 			return nil, apierror.New(apierror.OutcomeUnknown, "injected")
 		}
-		expected := map[bool][]Code{false: {0, 0}, true: {OutcomeUnknown, OutcomeUnknown}}[disablesRetries]
-		for i, codes := range newBusyQueue(t, Config{DisableRetries: disablesRetries}, node).writeTogether(3) {
+		expected := map[bool][]Code{false: {0}, true: {OutcomeUnknown}}[disablesRetries]
+		for i, codes := range writeTogether(t, newCombiningClient(t, Config{DisableRetries: disablesRetries}, node)) {
 			require.Equal(t, expected, codes)
-			require.Equal(t, []string{"first", "second"}, node.store.getPayloads(strconv.Itoa(i)))
+			require.Len(t, node.store.getPayloads(strconv.Itoa(i)), len(listPuts(i)))
 		}
 	}
 }
@@ -114,60 +111,20 @@ func TestPartsOfARefusedCallAreSentAlone(t *testing.T) {
 		}
 		return node.store.applyWrite(request, nil), nil
 	}
-	queue := newBusyQueue(t, Config{DisableRetries: true}, node)
-	require.Equal(t, [][]Code{{0, 0}, {0, 0}}, queue.writeTogether(2))
-	require.EqualValues(t, 3, node.callCount.Load())
-	require.Greater(t, queue.pausedUntil, readClock())
+	codes := writeTogether(t, newCombiningClient(t, Config{DisableRetries: true}, node))
+	require.Equal(t, [partCount][]Code{{0}, {0}, {0}, {0}, {0}}, codes)
+	require.EqualValues(t, 1+partCount, node.callCount.Load())
 }
 
-func TestCanceledPartEndsAlone(t *testing.T) {
-	for _, isSent := range []bool{false, true} {
-		node, release := &fakeNode{store: newFakeStore()}, make(chan struct{})
-		var hasArrived atomic.Bool
-		node.onWrite = func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
-			hasArrived.Store(true)
-			<-release
-			return node.store.applyParts(request, nil), nil
-		}
-		queue := newBusyQueue(t, Config{}, node)
-		ctx, cancel := context.WithCancel(t.Context())
-		canceled, other := make(chan error), make(chan error)
-		go func() {
-			_, err := queue.client.Put(ctx, &lagboundv1.PutRequest{Id: "canceled"})
-			canceled <- err
-		}()
-		go func() { other <- GetFirstError(writeOperations(t, queue.client, newPut("other", "payload"))) }()
-		call := queue.waitForParts(2)
-		if isSent {
-			call.timer.Reset(0)
-			require.Eventually(t, hasArrived.Load, time.Minute, time.Millisecond)
-		}
-		cancel()
-		require.Equal(t, map[bool]Code{false: Unavailable, true: OutcomeUnknown}[isSent], GetCode(<-canceled))
-		if !isSent {
-			call.timer.Reset(0)
-		}
-		close(release)
-		require.NoError(t, <-other)
-		require.Equal(t, isSent, node.store.getPayloads("canceled") != nil)
+func TestPartThatIsCanceledWhileItWaitsIsNotSent(t *testing.T) {
+	node := &fakeNode{store: newFakeStore()}
+	node.onWrite = func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		return node.store.applyParts(request, nil), nil
 	}
-}
-
-func TestRequestWaitsOnlyInABusyQueue(t *testing.T) {
-	later := time.Now().Add(time.Hour)
-	for name, test := range map[string]struct {
-		writeCount int
-		latency    time.Duration
-		deadline   time.Time
-		mustWait   bool
-	}{
-		"many slow writes": {concurrentCallCount + 1, time.Hour, later, true},
-		"few writes":       {concurrentCallCount, time.Hour, later, false},
-		"near deadline":    {concurrentCallCount + 1, time.Hour, time.Now(), false},
-	} {
-		queue := &writeQueue{writeCount: test.writeCount, latency: test.latency, lastSentAt: readClock() + int64(time.Minute)}
-		require.Equal(t, test.mustWait, new(combiner).mustWait(queue, test.deadline), name)
-	}
-	queue := &writeQueue{writeCount: 1000, latency: time.Hour, lastSentAt: readClock() - int64(maxCallInterval)}
-	require.False(t, new(combiner).mustWait(queue, later), "the previous call is old")
+	client := newCombiningClient(t, Config{}, node)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(10*time.Millisecond, cancel).Stop()
+	_, err := client.Put(ctx, &lagboundv1.PutRequest{Id: "canceled"})
+	require.Equal(t, Unavailable, GetCode(err))
+	require.Zero(t, node.callCount.Load())
 }

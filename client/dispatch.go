@@ -43,7 +43,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 	}
 	partitions, canCombine, start := w.partitionByLeader(table, groups), w.canCombine(ctx), time.Now()
 	var queues []*writeQueue
-	defer func() { w.client.combiner.leaveQueues(queues, time.Since(start)) }()
+	defer func() { w.client.combiner.Leave(queues, time.Since(start)) }()
 	for leader, partition := range partitions {
 		batches := splitIntoBatches(partition.groups)
 		if len(batches) > 1 {
@@ -62,7 +62,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 		}
 		var queue *writeQueue
 		if canCombine && len(partition.firstHashes) > 0 {
-			queue = w.client.combiner.joinQueue(partition.getQueueKey(leader))
+			queue = w.client.combiner.Join(partition.getQueueKey(leader))
 			queues = append(queues, queue)
 		}
 		if send := func() { w.sendBatch(ctx, key, partition.groups, w.newRPC(ctx, leader), nil, queue) }; len(partitions) == 1 {
@@ -315,7 +315,7 @@ func (w *writeCall) attemptBatch(ctx context.Context, key string, groups []*idGr
 		attempt = remote.sendAttempt(metadata.AppendToOutgoingContext(ctx, lagboundv1.ElasticHeader, "true"))
 	case target.shedder.Admit(time.Now()):
 		recordAttempt(groups)
-		attempt = w.sendCombined(ctx, remote, queue, codec, byteCount)
+		attempt = sendCombined(ctx, remote, queue, codec, byteCount)
 		target.shedder.Record(time.Now(), computeAcceptedShare(attempt))
 	default:
 		attempt.failure = newError(Overloaded, "endpoint %s is refusing most of this client's writes", target.address)
