@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/combining"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -33,6 +35,8 @@ type dispatcher struct {
 	logDeadline  time.Time
 	leaderClocks *leaderClocks
 	callSize     *callSizeLimit
+	combiner     *writeCombiner
+	self         transport.NodeID
 	// embeddingSerial, logicalTypes and isLookup are those of peerpb.WriteRequest.
 	logicalTypes    record.LogicalTypeTable
 	embeddingSerial uint32
@@ -47,6 +51,8 @@ func (d *dispatcher) hasIdempotencyKey() bool { return d.parts[0].idempotencyKey
 type attempt struct {
 	deadline time.Time
 	count    int
+	// canCombine lets the first calls of a request share those of other requests.
+	canCombine bool
 }
 
 // shardBatch is the pending operations of one part for one shard, in request order. The first
@@ -69,10 +75,6 @@ func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, curr
 	if len(d.parts) > 1 {
 		batches = splitByPart(batches)
 	}
-	if len(batches) == 1 {
-		d.sendBatches(ctx, batches, current)
-		return
-	}
 	var groups [][]shardBatch
 	for _, batch := range batches {
 		index := slices.IndexFunc(groups, func(group []shardBatch) bool { return group[0].shard.Leader == batch.shard.Leader })
@@ -81,7 +83,15 @@ func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, curr
 		}
 		groups[index] = append(groups[index], batch)
 	}
-	concurrent.RunParallel(len(groups), func(i int) { d.sendBatches(ctx, groups[i], current) })
+	queues := make([]*writeQueue, len(groups))
+	if current.canCombine {
+		for i, group := range groups {
+			queues[i] = d.joinQueue(group)
+		}
+		defer func(start time.Time) { d.combiner.Leave(queues, time.Since(start)) }(time.Now())
+		current.canCombine = false
+	}
+	concurrent.RunParallel(len(groups), func(i int) { d.sendBatches(ctx, groups[i], current, queues[i]) })
 }
 
 // groupByShard is a stable counting sort.
@@ -166,10 +176,10 @@ func splitBatches(batches []shardBatch, maxBytes int) (fitting, postponed []shar
 
 // sendBatches sends the first chunk of each batch that fits in the call to their common leader, and
 // dispatches what is then left.
-func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, current attempt) {
+func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, current attempt, queue *writeQueue) {
 	batches, postponed := splitBatches(batches, d.callSize.getBytes())
 	start := time.Now()
-	response, callError := d.callLeader(ctx, batches)
+	response, callError := d.callLeader(ctx, batches, queue)
 	d.recordCallSize(batches, len(postponed) > 0, response, callError, time.Since(start))
 	var remaining []*operation
 	hasRetry, mustWait := false, false
@@ -217,7 +227,9 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 	d.dispatch(ctx, remaining, current)
 }
 
-func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*peerpb.WriteResponse, *apierror.Error) {
+func (d *dispatcher) callLeader(
+	ctx context.Context, batches []shardBatch, queue *writeQueue,
+) (*peerpb.WriteResponse, *apierror.Error) {
 	message := &peerpb.WriteRequest{
 		Writes: make([]*peerpb.ShardWrite, len(batches)), EmbeddingSerial: new(d.embeddingSerial), IsLookup: d.isLookup,
 		LogicalTypes: []byte(d.logicalTypes),
@@ -227,26 +239,15 @@ func (d *dispatcher) callLeader(ctx context.Context, batches []shardBatch) (*pee
 	if d.isElastic && time.Now().Before(d.smallChunkDeadline) {
 		maxBytes = min(maxBytes, smallChunkBytes)
 	}
+	var size combining.Size
 	for i := range batches {
 		key := d.parts[batches[i].operations[0].partIndex].idempotencyKey
 		message.Writes[i], call.Shards[i] = batches[i].encodeChunk(key, maxBytes), batches[i].shard
 		message.Writes[i].Elastic = d.isElastic
+		size.OperationCount, size.ByteCount = size.OperationCount+batches[i].chunkSize, size.ByteCount+batches[i].chunkBytes
 	}
-	leader := batches[0].shard.Leader
-	if d.hasIdempotencyKey() {
-		message.Deadline = d.leaderClocks.convertDeadline(leader, d.logDeadline)
-	}
-	var response *peerpb.WriteResponse
-	cause := d.router.CallLeader(ctx, call, func(ctx context.Context, client peerpb.DataClient) (err error) {
-		response, err = client.Write(ctx, message)
-		return err
-	})
-	d.leaderClocks.recordReading(leader, response.GetStartToken())
-	if cause == nil && len(response.Results) != len(batches) {
-		cause = apierror.New(apierror.OutcomeUnknown, "the leader returned %d results, expected %d",
-			len(response.Results), len(batches))
-	}
-	return response, cause
+	response := (&leaderRequest{dispatcher: d, message: message, call: call}).sendCombined(ctx, queue, size)
+	return response.WriteResponse, response.cause
 }
 
 // recordCallSize passes the outcome of callLeader to d.callSize.

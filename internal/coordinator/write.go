@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func (c *Coordinator) applyOperations(ctx context.Context, write *lagboundv1.Wri
 	dispatcher := dispatcher{
 		router: c.router, retryTimeout: c.retryTimeout, isElastic: isElastic,
 		logDeadline: time.Now().Add(writeLifetime), leaderClocks: &c.leaderClocks, callSize: &c.callSize,
+		combiner: &c.writeCombiner, self: c.self,
 	}
 	if table.State.IsActive(version.NearestFloat16) {
 		dispatcher.corrections = request.GetCorrections(ctx)
@@ -88,7 +90,8 @@ func (c *Coordinator) applyOperations(ctx context.Context, write *lagboundv1.Wri
 	} else if now.Sub(time.Unix(0, c.lastForegroundWrite.Load())) < admission.IdleInterval {
 		dispatcher.smallChunkDeadline = now.Add(maxSmallChunkDuration)
 	}
-	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout)})
+	canCombine := !isElastic && c.callSize.getBytes() == math.MaxInt
+	dispatcher.dispatch(ctx, pending, attempt{deadline: now.Add(c.retryTimeout), canCombine: canCombine})
 	operations = c.repeatWithCurrentSchema(ctx, &dispatcher, operations, messages, size)
 	operations = c.lookUpFormerEncodings(ctx, &dispatcher, operations, messages, size)
 	reportAbsentRecordsAsConflicts(operations, messages)
