@@ -122,7 +122,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	var receiver peer.Peer
 	var trailer metadata.MD
 	service := lagboundv1.NewLagboundClient(connection)
-	options := slices.Clip(r.options)
+	options, start := slices.Clip(r.options), readClock()
 	response, err := r.method(service, ctx, r.request, append(options, grpc.Peer(&receiver), grpc.Trailer(&trailer))...)
 	var failure *Error
 	if err != nil {
@@ -133,6 +133,9 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	}
 	if err == nil || failure != nil {
 		target.recordResponse(trailer)
+		if results := (outcome[Response]{response: response}).getResults(); slices.ContainsFunc(results, hasSucceeded) {
+			target.writeDurations.recordWrite(time.Duration(readClock()-start), readClock())
+		}
 		if failure != nil && failure.Code == Unavailable {
 			target.lastUnavailable.Store(readClock())
 		}
@@ -199,7 +202,9 @@ func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Respon
 		delay = hedgeDelay
 	}
 	timer := time.AfterFunc(delay, func() {
-		if !r.isWrite {
+		if r.isWrite {
+			r.target.waitForWriteHedge(hedgingCtx, start)
+		} else {
 			r.waitForReadHedge(ctx, delay)
 		}
 		result := r.sendHedges(ctx, hedgingCtx)

@@ -41,8 +41,9 @@ type endpoint struct {
 	repeatedReadCount atomic.Int32
 	stalls            stallRecord
 	// shedder keeps most of the writes that the node would refuse off the network.
-	shedder       admission.Shedder
-	clockReadings callstart.Readings
+	shedder        admission.Shedder
+	clockReadings  callstart.Readings
+	writeDurations writeDurations
 
 	isDown       atomic.Bool
 	isProbing    atomic.Bool
