@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The calls of a queue are at least its writes' latency divided by ConcurrentCallCount apart, so that
+	// ConcurrentCallCount divides the latency of a queue's writes into the least interval between its calls, so that
 	// combining adds at most that share to the latency. With no more writes than that in progress, none waits.
 	ConcurrentCallCount = 8
 	// DefaultMaxInterval is the default of Combiner.MaxInterval.
