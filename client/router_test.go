@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/turnclock"
 )
 
 func TestTurnsFollowTheClockOfTheFirstRoute(t *testing.T) {
@@ -72,4 +73,18 @@ func TestQueriesSpreadOverTheUsableLeadersWithoutBatches(t *testing.T) {
 	setSlow(0)
 	setSlow(2)
 	require.Same(t, table[3].leader, table.findUsableLeader(3), "all are slow")
+}
+
+func TestDivertedQueryGoesToTheCoordinatorOfAnEarlierTurn(t *testing.T) {
+	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
+	table := make(routeTable, 20)
+	for i := range table {
+		table[i].leader = &endpoint{readSlots: make(chan struct{}, 1)}
+	}
+	clock := turnclock.Clock{TurnDuration: 24 * time.Hour}.WithOffset(int64(5 * 24 * time.Hour))
+	client.router.isRefreshing.Store(true)
+	client.router.table.Store(&table)
+	client.router.clock.Store(&clock)
+	require.Same(t, table[4].leader, client.findOtherCoordinator(table[5].leader))
+	require.Same(t, table[5].leader, client.findOtherCoordinator(table[2].leader), "a hedge in a later turn")
 }

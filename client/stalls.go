@@ -101,7 +101,7 @@ func (e *endpoint) markDownUnlessResponsive() {
 // avoidStalls returns target, or another endpoint that has lately done better.
 func (c *Client) avoidStalls(target *endpoint) *endpoint {
 	isSilent, duration := target.checkSilence(), target.stalls.getRelativeDuration()
-	if c.router.getClock().TurnDuration >= time.Millisecond {
+	if hasBatches(c.router.getClock()) {
 		duration /= turnSpeedFactor
 	}
 	if !isSilent && duration <= 1 {
@@ -115,10 +115,10 @@ func (c *Client) avoidStalls(target *endpoint) *endpoint {
 	return other
 }
 
-// findOtherCoordinator returns the better of two random healthy endpoints other than excluded, or nil.
+// findOtherCoordinator returns the better of two healthy endpoints other than excluded, or nil.
 func (c *Client) findOtherCoordinator(excluded *endpoint) (best *endpoint) {
-	for range 2 {
-		other := c.router.findRandomLeader()
+	for rank := range uint64(2) {
+		other := c.router.findSubstitute(excluded, rank)
 		if other == nil || other == excluded || !other.hasRoom(readCall) || !other.checkHealth() {
 			other, _ = c.pool.findHealthyFrom(rand.Uint64(), readCall, excluded)
 		}
