@@ -12,10 +12,12 @@ import (
 const maxStepDelay = 2 * time.Millisecond
 
 // Batch sends the calls of concurrent reads as one message per peer and step. The first step waits for the batch's
-// end. A later one waits only for the members that have all their responses, and are preparing their next calls,
-// so a member whose response is late delays no other. journal/batch-messages.md has the measurements.
+// end, or until it is full. A later one waits only for the members that have all their responses, and are preparing
+// their next calls, so a member whose response is late delays no other. journal/batch-messages.md has the measurements.
 type Batch struct {
 	end time.Time
+	// freeCount is the number of members that it lacks to be full.
+	freeCount atomic.Int32
 
 	mutex sync.Mutex
 	// runnableCount counts the members that will soon start calls or leave, and the responses that are being delivered.
@@ -25,14 +27,18 @@ type Batch struct {
 	timer *time.Timer
 }
 
-// NewBatch returns a batch that ends after duration.
-func NewBatch(duration time.Duration) *Batch { return &Batch{end: time.Now().Add(duration)} }
+// NewBatch returns a batch that ends at end, or earlier once it has size members.
+func NewBatch(end time.Time, size int32) *Batch {
+	b := &Batch{end: end}
+	b.freeCount.Store(size)
+	return b
+}
 
-// GetEnd returns when the first step is due.
+// GetEnd returns when the first step is due at the latest.
 func (b *Batch) GetEnd() time.Time { return b.end }
 
 // HasEnded reports whether the first step is due.
-func (b *Batch) HasEnded() bool { return time.Until(b.end) <= 0 }
+func (b *Batch) HasEnded() bool { return b.freeCount.Load() <= 0 || time.Until(b.end) <= 0 }
 
 // batchMember is one read. The mutex of batch guards its fields.
 type batchMember struct {
@@ -46,7 +52,9 @@ type batchMemberKey struct{}
 // Join returns the context for the calls of one read, which must call leave at its end. Those calls must be
 // free of side effects, and their requests must never change, because they are encoded later.
 func (b *Batch) Join(ctx context.Context) (_ context.Context, leave func()) {
-	member := &batchMember{batch: b}
+	member := &batchMember{batch: b, isRunnable: true}
+	b.addRunnableCount(1)
+	b.freeCount.Add(-1)
 	return context.WithValue(ctx, batchMemberKey{}, member), func() { member.endStep(true) }
 }
 
@@ -102,7 +110,7 @@ func (b *Batch) addCall(sender *client, calls *callClient, call *batchedCall) {
 	defer b.mutex.Unlock()
 	if len(b.unsent) == 0 {
 		delay := time.Until(b.end)
-		if delay <= 0 {
+		if b.HasEnded() {
 			delay = maxStepDelay
 		}
 		b.timer = time.AfterFunc(delay, b.sendMessages)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -73,7 +74,7 @@ func (f *batchFixture) startCall(ctx context.Context, request string) *startedMa
 
 // queueCalls returns a batch whose first step is unsent, with a member for each request.
 func (f *batchFixture) queueCalls(requests ...string) (batch *Batch, calls []*startedMap) {
-	batch = NewBatch(time.Hour)
+	batch = NewBatch(time.Now().Add(time.Hour), math.MaxInt32)
 	for _, request := range requests {
 		ctx, leave := batch.Join(f.t.Context())
 		calls = append(calls, f.startCall(ctx, request))
@@ -221,6 +222,20 @@ func TestLaterStepWaitsOnlyForRunnableMembers(t *testing.T) {
 	f.requireReply(second, "a2")
 	f.requireReply(other, "b2")
 	f.requireCounts(2, 6)
+}
+
+func TestFullBatchIsSentWithTheCallsOfItsLastMember(t *testing.T) {
+	f := newBatchFixture(t, nil, echoRequest)
+	batch, calls := f.queueCalls("a", "b")
+	batch.freeCount.Store(1)
+	ctx, leave := batch.Join(t.Context())
+	defer leave()
+	last := f.startCall(ctx, "c")
+	f.requireCounts(0, 0)
+	EndBatchStep(ctx)
+	f.requireReply(calls[0], "a")
+	f.requireReply(last, "c")
+	f.requireCounts(1, 3)
 }
 
 func TestBatchMessageIsChargedToTheBudget(t *testing.T) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -27,7 +28,7 @@ func TestEachStartedCallCompletesOnce(t *testing.T) {
 	for _, test := range []struct{ isPeerClosed, isBatched bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		isPeerClosed, ctx := test.isPeerClosed, t.Context()
 		if test.isBatched {
-			ctx, _ = NewBatch(0).Join(ctx)
+			ctx, _ = NewBatch(time.Now(), 1).Join(ctx)
 		}
 		a, b := startConnectedNodes(t)
 		calls := make([]Call, 5)
