@@ -1,8 +1,8 @@
 // Package lagboundv1 holds the messages and services of the public API.
 package lagboundv1
 
-// SlowHeader is an HTTP header and a gRPC trailer. A node that is much slower than its peers, or catching up,
-// adds it to its responses, so that clients prefer other nodes. Its value names the cause.
+// SlowHeader is an HTTP header and a gRPC trailer. A node that is much slower than its peers, catching up,
+// or cut off from a shard, adds it to its responses, so that clients prefer other nodes. Its value names the cause.
 const SlowHeader = "lagbound-slow"
 
 // ClusterHeader identifies a cluster as "ORIGIN-INCARNATION". A recovery or a fork changes the incarnation. A node
