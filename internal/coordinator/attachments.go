@@ -29,8 +29,8 @@ type attachmentPlan struct {
 
 // planAttachments reserves the memory for the records. assignments cover totalFraction of the keys.
 func (c *collector) planAttachments(assignments []routing.Assignment, totalFraction float64) attachmentPlan {
-	// A long batch shares the messages of its second round, and exists to save CPU time. A local read takes no round trip.
-	if c.isInLongBatch() || len(assignments) == 1 && assignments[0].Node == c.coordinator.self {
+	// A local read takes no round trip.
+	if len(assignments) == 1 && assignments[0].Node == c.coordinator.self {
 		return attachmentPlan{}
 	}
 	plan := attachmentPlan{

@@ -83,5 +83,8 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 			return f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
 		}, listIDs(50, 60))
 		require.Positive(t, f.countBatchedCalls())
+		for _, requests := range takeCalls[*peerpb.SearchRequest](f) {
+			require.Positive(t, requests[0].GetScope().GetAttachment().GetCount(), "a batch needs no second round either")
+		}
 	})
 }
