@@ -33,7 +33,7 @@ No script showed it, but the property test fails within two seconds without the 
 | The node ranks the edited rows by text and by distance, and returns those that reach a ranking | Chosen. It is part of the vector scan's call. Rows that are edited again between those two rankings are returned unconditionally. |
 
 The position is that of one node's log. The fallback runs if another replica has scanned the text. It then uses the position of the vector scan's start, and so is complete too.
-Only if over 8,192 matches are edited during the vector scan itself, as in a long `exact` one, can a record that is edited twice be missed.
+[W806](bugs/W806-hybrid-search-ignores-a-gap-in-the-edits.md) covers a vector scan during which over 8,192 matches are edited.
 A node of 0.6.0 ignores the new fields, so the remedy applies from its upgrade on.
 
 The rounds of a boosted search use the same position within one call.

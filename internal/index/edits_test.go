@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/rowtable"
 )
 
 func TestListEditsReturnsTheEditedMatchesOrReportsAGap(t *testing.T) {
@@ -22,7 +23,7 @@ func TestListEditsReturnsTheEditedMatchesOrReportsAGap(t *testing.T) {
 		require.NoError(t, err)
 		return edits
 	}
-	setPrices(maxEditedKeyCount+1, 0)
+	setPrices(rowtable.EditLogCapacity+1, 0)
 	unknown := listEdits(fullScope, EditPosition{})
 	require.False(t, unknown.IsComplete)
 	require.Equal(t, Edits{End: unknown.End, IsComplete: true}, listEdits(fullScope, unknown.End))
@@ -34,6 +35,9 @@ func TestListEditsReturnsTheEditedMatchesOrReportsAGap(t *testing.T) {
 	require.ElementsMatch(t, []record.Key{getKey(0), getKey(1)}, edits.Keys)
 	require.Empty(t, listEdits(fullScope, edits.End).Keys)
 
-	setPrices(maxEditedKeyCount+1, 10)
+	setPrices(rowtable.EditLogCapacity/2, 5)
+	require.Len(t, listEdits(fullScope, edits.End).Keys, rowtable.EditLogCapacity/2)
+
+	setPrices(rowtable.EditLogCapacity+1, 10)
 	require.False(t, listEdits(fullScope, edits.End).IsComplete)
 }

@@ -3,7 +3,10 @@ package dataservice
 import (
 	"context"
 	"math"
+	"slices"
+	"time"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/textindex/textcomponent"
@@ -11,20 +14,57 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
+const (
+	// editedKeysPerStep bounds the memory of the condition that selects edited rows.
+	editedKeysPerStep = 8192
+	// maxHybridScanCount bounds the vector scans of one call whose edits the log has lost.
+	maxHybridScanCount = 3
+)
+
 // editCheck follows the vector scan of a hybrid search. An edit between its text scan and that one can move a row from
 // the ranking that has yet to be scanned into the other, so that neither proposes it.
 type editCheck struct {
-	*Service
-	index   *index.Index
-	vectors *vectorindex.Index
-	search  index.SearchRequest
-	text    *peerpb.TextRanking
+	// searchVectors and searchText scan index.
+	searchVectors func(context.Context, index.SearchRequest) ([]index.Candidate, error)
+	searchText    func(context.Context, textcomponent.SearchRequest) ([]textcomponent.Hit, error)
+	index         *index.Index
+	search        index.SearchRequest
+	text          *peerpb.TextRanking
 	// keys is peerpb.SearchResponse.EditedKeys.
 	keys []byte
 }
 
-// findEditedKeys sets keys. candidates is the result of the vector scan, which began at vectorStart.
-func (c *editCheck) findEditedKeys(ctx context.Context, vectorStart index.EditPosition, candidates []index.Candidate) error {
+// scanVectors returns the result of search, and sets keys.
+func (c *editCheck) scanVectors(ctx context.Context) ([]index.Candidate, error) {
+	for range maxHybridScanCount {
+		start, err := c.index.GetEditPosition()
+		if err != nil {
+			return nil, err
+		}
+		candidates, err := c.searchVectors(ctx, c.search)
+		if err != nil {
+			return nil, err
+		}
+		c.keys = c.keys[:0]
+		edits, err := c.listEdits(ctx, start)
+		if err != nil {
+			return nil, err
+		}
+		for keys := range slices.Chunk(edits.Keys, editedKeysPerStep) {
+			if err := c.addEditedKeys(ctx, index.Edits{Keys: keys, End: edits.End}, candidates); err != nil {
+				return nil, err
+			}
+		}
+		if edits.IsComplete {
+			return candidates, nil
+		}
+	}
+	return nil, apierror.NewOverloaded(time.Second,
+		"each of %d vector scans of a hybrid search has overlapped more edits than this node's log holds", maxHybridScanCount)
+}
+
+// listEdits returns the edits since a text scan or the start of the vector scan, whichever is earlier.
+func (c *editCheck) listEdits(ctx context.Context, vectorStart index.EditPosition) (index.Edits, error) {
 	textStart := index.EditPosition{LogID: c.text.GetStart().GetLogId(), EditCount: c.text.GetStart().GetEditCount()}
 	edits, err := c.index.ListEdits(ctx, c.search.Scope, textStart)
 	if err == nil && !edits.IsComplete {
@@ -34,9 +74,11 @@ func (c *editCheck) findEditedKeys(ctx context.Context, vectorStart index.EditPo
 			edits, err = c.index.ListEdits(ctx, c.search.Scope, vectorStart)
 		}
 	}
-	if err != nil || len(edits.Keys) == 0 {
-		return err
-	}
+	return edits, err
+}
+
+// addEditedKeys adds those of edits that reach a ranking. candidates is the result of the vector scan.
+func (c *editCheck) addEditedKeys(ctx context.Context, edits index.Edits, candidates []index.Candidate) error {
 	condition := record.Condition{Field: record.KeyField, HasIn: true, In: make([]record.Value, len(edits.Keys))}
 	for i, key := range edits.Keys {
 		condition.In[i] = record.NewKeyValue(key)
@@ -62,7 +104,7 @@ func (c *editCheck) findEditedKeys(ctx context.Context, vectorStart index.EditPo
 
 // addTextMatches adds those of the best limit rows of scope that reach the text ranking.
 func (c *editCheck) addTextMatches(ctx context.Context, scope index.Scope, limit int) error {
-	hits, err := c.searchText(ctx, c.index, c.text.GetText(), textcomponent.SearchRequest{Scope: scope, Limit: limit})
+	hits, err := c.searchText(ctx, textcomponent.SearchRequest{Scope: scope, Limit: limit})
 	for _, hit := range hits {
 		if hit.Score >= c.text.GetMinScore() {
 			c.keys = append(c.keys, hit.Key[:]...)
@@ -77,7 +119,7 @@ func (c *editCheck) addNeighbors(ctx context.Context, scope index.Scope, rowCoun
 	if len(candidates) >= max(1, c.search.Limit) {
 		maxDistance = candidates[len(candidates)-1].Distance
 	}
-	neighbors, err := c.vectors.Search(ctx, index.SearchRequest{
+	neighbors, err := c.searchVectors(ctx, index.SearchRequest{
 		Scope: scope, Embedding: c.search.Embedding, Limit: rowCount, Exact: c.search.Exact, IsExhaustive: !c.search.Exact,
 		MaxDistance: c.search.MaxDistance,
 	})
@@ -97,14 +139,15 @@ func (s *Service) searchHybrid(
 		candidates, err = s.searchIndex(ctx, vectors, search)
 		return candidates, nil, err
 	}
-	start, err := current.GetEditPosition()
-	if err != nil {
-		return nil, nil, err
+	check := editCheck{
+		searchVectors: func(ctx context.Context, search index.SearchRequest) ([]index.Candidate, error) {
+			return s.searchIndex(ctx, vectors, search)
+		},
+		searchText: func(ctx context.Context, search textcomponent.SearchRequest) ([]textcomponent.Hit, error) {
+			return s.searchText(ctx, current, text.GetText(), search)
+		},
+		index: current, search: search, text: text,
 	}
-	if candidates, err = s.searchIndex(ctx, vectors, search); err != nil {
-		return nil, nil, err
-	}
-	check := editCheck{Service: s, index: current, vectors: vectors, search: search, text: text}
-	err = check.findEditedKeys(ctx, start, candidates)
+	candidates, err = check.scanVectors(ctx)
 	return candidates, check.keys, err
 }
