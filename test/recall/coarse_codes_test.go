@@ -60,8 +60,33 @@ func TestShortCodesFindTheFirstMembersOfALargeGroup(t *testing.T) {
 			}
 			t.Logf("codes %d, 1-bit codes %d", work.CodeCount/queryCount, work.BitCodeCount/queryCount)
 			assert.Empty(t, missedRows)
+			if set.offset == 0 {
+				checkSearchesBesideGroup(t, x, set.metric, rows, random)
+			}
 		})
 	}
+}
+
+// checkSearchesBesideGroup takes a group around rows[0], which precedes it, and is the nearest row to most queries outside.
+func checkSearchesBesideGroup(t *testing.T, x *index.Index, metric vector.Metric, rows []row, random *rand.Rand) {
+	center, class := rows[0].embedding, searchClass{name: "beside the group"}
+	deviation := 0.3 * math.Sqrt(vector.ComputeProduct(center, center)/float64(len(center)))
+	for range 30 {
+		query := slices.Clone(center)
+		for i := range query {
+			query[i] += float32(deviation * random.NormFloat64())
+		}
+		class.searches = append(class.searches, workload.Search{Embedding: query})
+		request := index.SearchRequest{Scope: convertFilter(workload.Filter{}), Embedding: query, Limit: 3 * candidateCount}
+		found, err := x.Search(t.Context(), request)
+		require.NoError(t, err)
+		request.IsExhaustive, request.Limit = true, resultCount
+		expected, err := x.Search(t.Context(), request)
+		require.NoError(t, err)
+		isCenter := func(candidate index.Candidate) bool { return candidate.Key == record.NewKey("0") }
+		assert.True(t, slices.ContainsFunc(found, isCenter) || !slices.ContainsFunc(expected, isCenter))
+	}
+	checkShortCodes(t, x, metric, rows, []searchClass{class})
 }
 
 // isFoundByOwnEmbedding widens its search as a coordinator does, while the last bound admits a distance of 0.

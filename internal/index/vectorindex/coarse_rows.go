@@ -1,9 +1,22 @@
 package vectorindex
 
-import "github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+import (
+	"github.com/lagbound/lagbound/internal/base/vector"
+	"github.com/lagbound/lagbound/internal/index/vectorindex/hnsw"
+)
 
-// searchCoarseCells follows a search in a dense group that was too large to measure. It offers the group's first members,
-// whose 4-bit codes precede its anchors. It reports false if the cells cannot answer.
+// mayHaveMissedCoarseRows reports whether the results of a complete search are in a dense group that it has not measured
+// whole. The query may be far from that group. An error lengthens every distance other than a dot product.
+func (s *search) mayHaveMissedCoarseRows() bool {
+	if s.dense.IsLarge || s.bounds == nil || !s.bounds.hasDenseResults || s.index.Metric == vector.Dot || !s.plan.HasCells {
+		return s.dense.IsLarge
+	}
+	s.results.Compact()
+	return s.getMaxDistance() > s.dense.Radius
+}
+
+// searchCoarseCells offers the first members of a dense group, whose 4-bit codes precede its anchors.
+// It reports false if the cells cannot answer.
 func (s *search) searchCoarseCells(searcher *hnsw.Searcher) (complete bool, err error) {
 	s.request.Profile.AddPlan("cells with coarse codes")
 	c := cellSearch{search: s, searcher: searcher, isCoarse: true}
@@ -13,7 +26,7 @@ func (s *search) searchCoarseCells(searcher *hnsw.Searcher) (complete bool, err 
 // advanceAmongCoarseRows is the rest of advance for searchCoarseCells.
 func (c *cellSearch) advanceAmongCoarseRows() {
 	c.results.Compact()
-	radius := min(c.getMaxExpectedDistance(), c.dense.MaxCodeDistance)
+	radius := c.getMaxExpectedDistance()
 	c.isDone = !c.cursor.Advance(radius)
 	for codes := c.index.graph.GetCodes(); !c.isDone; {
 		proposed := c.popCandidates(radius)

@@ -14,6 +14,8 @@ import (
 type boundSelector struct {
 	// margin is by how much the distance of a row near the last result is expected to exceed its bound.
 	margin float32
+	// hasDenseResults says that such a row has had a 4-bit code within a dense group, at any time of the search.
+	hasDenseResults bool
 	// maxCompleteDistance is the lowest distance beyond which the search has skipped rows.
 	maxCompleteDistance float32
 	// candidates holds the results and the extra ones. Its Limit is 0 without SearchRequest.ExtraLimit.
@@ -74,8 +76,15 @@ func (s *search) updateMargin(searcher *hnsw.Searcher) {
 		}
 	}
 	if farthest >= 0 {
-		s.bounds.margin = searcher.EstimateErrorMargin(s.slots[farthest], s.distances[farthest])
+		s.setLastResult(searcher, s.slots[farthest], s.distances[farthest])
 	}
+}
+
+// setLastResult takes a slot near the last result.
+func (s *search) setLastResult(searcher *hnsw.Searcher, slot uint32, distance float32) {
+	codes := s.index.graph.GetCodes()
+	s.bounds.margin = searcher.EstimateErrorMargin(slot, distance)
+	s.bounds.hasDenseResults = s.bounds.hasDenseResults || codes.IsConverted() && codes.CountExtendedCodes([]uint32{slot}) > 0
 }
 
 func (s *search) offerExtra(candidate Candidate) {

@@ -20,9 +20,9 @@ const (
 )
 
 // RestrictToCoarseRows takes a new cursor for a metric other than Dot. It then scans only the cells that have a coarse
-// row, and proposes those that may be within the distance of Advance despite their errors. It assumes that no code is
-// farther than maxCodeDistance from the query. It returns the least error of a coarse row.
-func (c *Cursor) RestrictToCoarseRows(maxCodeDistance float32) (minError float32) {
+// row, and proposes those that may be within the distance of Advance despite their errors. That distance is at most
+// maxDistance, and no error exceeds maxError. It returns the least error of a coarse row.
+func (c *Cursor) RestrictToCoarseRows(maxDistance, maxError float32) (minError float32) {
 	p, r := c.partition, &c.ranking
 	minScale := float32(math.MaxFloat32)
 	for count := 0; count < nearestCellCount; {
@@ -37,13 +37,13 @@ func (c *Cursor) RestrictToCoarseRows(maxCodeDistance float32) (minError float32
 	if minScale == math.MaxFloat32 {
 		minScale = 0
 	}
-	c.isCoarse = true
+	c.isCoarse, c.slack = true, maxError/p.space.unit
 	c.minError = minCoarseRatio * lengthPerScale * minScale * computeRoot(float32(len(c.query.values))) * p.space.unit
 	r.ids = slices.DeleteFunc(r.ids, func(id uint32) bool {
-		maxError, isKnown := p.getMaxError(id)
-		return isKnown && maxError < c.minError
+		cellError, isKnown := p.getMaxError(id)
+		return isKnown && cellError < c.minError
 	})
-	c.RestrictToOutliers(maxCodeDistance, 0, 0)
+	c.RestrictToOutliers(maxDistance, 0, 0)
 	return c.minError
 }
 
