@@ -71,6 +71,8 @@ Once `Maintain` has moved 8 times the rows of the cells that were due, rows go o
 |---|---|
 | Skip a cell that the triangle inequality excludes | It saves 38% to 47% of the 1-bit codes, and 0% to 25% of the time, within the noise. The [search mix](search-cost.md#three-nodes-of-1000000-records) gained nothing. Removed. |
 | Reject a row from a prefix of its code | Not built. On paper, half of an isotropic code passes 13% of the rows, and so saves about 40%. Extended codes are not rotated, so the bound would not hold for all data. |
+| End a scan once its results all have a bound of 0, and scan for [coarse rows](bugs/W800-first-members-of-a-large-group.md) first | No gain among 60,000 copies with 4-bit codes: 28 to 31 ms before and 29 to 35 after at a noise of 0.002, and 14 to 16 against 18 to 19 at 0.1. The first scan became free, but lost the extra candidates that had spared a third. |
+| Order only the first candidates of each step, since their heap is 24% of the time | 29 to 33 ms against 29 to 35, which is within the noise. Not kept. |
 
 ## What remains
 

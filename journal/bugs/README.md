@@ -657,6 +657,8 @@
 - [L804: the retry of an administrative request applied again after 256 others](L804-administrative-retry-outlasts-the-history.md)
 - [W805: after a correction, the console's facet counts did not predict a click](W805-console-counts-after-a-correction.md)
 - [W806: a hybrid search missed a record that was edited twice among many edits](W806-hybrid-search-ignores-a-gap-in-the-edits.md)
+- [W807: a page that `max_distance` shortened still lacked a record within that distance](W807-short-page-misses-the-edge-of-a-cell.md)
+- [W808: with 4-bit codes, a search beside a group of near-duplicates missed the original](W808-search-beside-a-group-misses-its-original.md)
 - [The manual promised a cursor on every full page of a query](full-last-page-has-no-cursor.md)
 - [A restore could finish without delete markers that a recovery had lost](restore-misses-lost-markers.md)
 - [A simulated copy of a disk ran until the heap was full](simulation-copy-outlasts-the-heap.md)

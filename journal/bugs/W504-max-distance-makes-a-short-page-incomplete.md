@@ -22,7 +22,7 @@ The first row is from three alternating runs, and the others from one.
 | clustered, 200,000 x 64 | 0.11, 0.42 | 0.11, 0.40 | 0.11, 0.44 | 3, 0 | 2-3 |
 | isotropic, 200,000 x 64 | 2.0, 2.1 | 1.9, 2.1 | 1.8, 12 | 15, 0 | 2 |
 
-An earlier build missed 1 row of 3,529 in the second set, with the same bounds.
+An earlier build missed 1 row of 3,529 in the second set, with the same bounds. [W807](W807-short-page-misses-the-edge-of-a-cell.md) fixed such misses, and has the current cost.
 
 **Why only `exact` gives a proof.** A graph has no bound on the rows that it did not visit, and the 1-bit bounds are statistical. The only strict bound is the triangle inequality.
 It excludes a cell whose centroid is farther than its radius plus `max_distance`, and in many dimensions the radii are near the distances between centroids. So a proof measures nearly every match.

@@ -20,7 +20,7 @@ A beam of which a quarter is coarse hands the search over to the cells.
 
 **Test.** `TestShortCodesFindTheFirstMembersOfALargeGroup`. The lowest recall of `TestShortCodesAfterDrift` stays 0.987.
 
-**Cost.** These are sums over the scans of one search for one of those 300 members, in one run each. Searches outside such a group do no further work.
+**Cost.** These are sums over the scans of one search for one of those 300 members, in one run each. [W808](W808-search-beside-a-group-misses-its-original.md) covers a query outside the group.
 A node that has given up its cells measures every match for a query within one.
 
 | group | missed: before, after | codes | 1-bit codes |
