@@ -27,6 +27,26 @@ One case remained: the held attempt is a retry that began after the first had ta
 
 That exception applied to clusters with nodes of 0.5.0, which no longer run beside new ones. The code has no such condition, and the sentence is removed from the manual.
 
+### U6 and EXC-73
+
+[L802](bugs/L802-single-writers-replace-a-manifest.md) makes backups with `--single-writer` exclude each other, and [W803](bugs/W803-terms-after-the-32nd-are-ignored.md) makes every term of a query count.
+
+## Defaults that lose nothing
+
+### EXC-67: the upgrade finalizes itself
+
+The finalization changes no record. Release 0.6.0 then refuses the directory and leaves it intact. The loss was in the manual, whose only way back was a backup from before the upgrade.
+That was too narrow: 0.6.0 restores a backup from after the finalization, with its later writes, deletes, versions and language.
+`TestPreviousReleaseRestoresABackupFromAfterTheFinalization` shows it, and the manual now describes that way. It costs an outage of the writes, which a postponement avoids.
+The restore must create its cluster, because that of 0.6.0 [drops the text settings](bugs/W421-restore-drops-text-settings.md) in an existing one.
+
+### EXC-73: `auto`, and `mean_length`
+
+- `text` falls back to any term only if no record has all, and its response then has `text_match: any`. Its count and facets describe the same matches. `$text` is a filter, and has every record
+  with all terms. The two thus differ only where `$text` is empty, and each response says which question it has answered.
+- `mean_length` changes no match. Titles that tie have equal scores by the documented formula, after its rounding to a byte, and one order at every node.
+  No constant suits all fields: [a default of 20](text-analysis.md) gained 0.013 of nDCG@10 on WANDS and lost 0.065 on SciFact. A mean from the data would make a record's impact depend on when a node indexed it.
+
 ## Impossible
 
 | id | why |
@@ -42,11 +62,25 @@ That exception applied to clusters with nodes of 0.5.0, which no longer run besi
 | EXC-35 | A finite disk cannot keep every change for a fixed time at any rate of writes. The alternative is to refuse sellers' writes for a consumer that may not exist. A consumer gets `CURSOR_EXPIRED`, and never a gap. |
 | U9 | A program that overwrites a node's files in place can damage any of them. Checksums detect it, and the node then copies its replicas from the others. |
 
+### CON-7: a replica that diverges answers until the next comparison
+
+Checksums catch damage on disk, and a restarted replica compares before it answers. So a running replica diverges only if its node computes a wrong value, through a bug or faulty memory.
+No system can then keep every answer right for a client that talks to one node. Take two runs, in which a record's price is 5 and 7. In the first, the client's node turns 5 into 7 as it writes the response,
+after any comparison with its peers. The client receives the same bytes in both, so it accepts a wrong answer in one. Only a client that asks several nodes could tell, and a plain HTTP client does not.
+
+A system could narrow the fault, by reading each record from two replicas. That doubles the reads, and waits for the slower of two. Digests on the read barrier would not do, because a digest is
+computed at the commit, and is blind to a later change in memory. Neither was built. No script can show the fault, since no released program diverges on demand.
+
+### U14: nodes give one record different scores just after writes
+
+A score depends on the frequencies of its terms in all records, and a write commits only the base record. So the score changes at some moment after the acknowledgment, which no client can observe.
+Two searches on either side of that moment differ in every system with asynchronous indexes, even at one node. The report's 43 cases compared searches at different nodes, and each rank was right for its node's statistics.
+
+What a system could add is an order: no old score after a new one, and current statistics for a `strong` search. **That is not impossible, and it was not built.** Each text search would have to confirm a
+version of the statistics with a majority, or count its terms at every node first, which adds a round trip. The manual promises neither, and the matches of typed terms never depend on the statistics.
+
 ## Trade-offs
 
 | id | the fix, and why it was not built |
 |---|---|
-| U6 | The default is safe, and `--single-writer` is the user's statement that no second backup runs. Without conditional writes, exclusion needs reads that reflect completed writes, which a client cannot verify. [Release 0.5.0 relied on that](backup-exclusion.md). |
 | U9 | Copying blobs instead of linking them removes the second name, but not the damage from overwriting. It [writes at least a fifth more](write-once.md#results). |
-| CON-7 | Checksums catch damage on disk, so a replica diverges only through a bug or faulty memory, which the fault model excludes. Comparing two replicas in every read would double the reads, and still trust the coordinator's memory. |
-| U14 | Each answer is right for its node's statistics, and matches never depend on them. Equal scores at all nodes need a common version of the statistics at every instant. Each search would have to confirm that version, and would fail while its source is unreachable. |

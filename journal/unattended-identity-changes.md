@@ -45,7 +45,7 @@ a node that shares a Raft group is known, and a sole survivor trusts everybody. 
   With `--replicas 1` a node logs a rollback that its stamp shows, and serves, because restoring its disk is the documented way to return to an earlier state.
 - **Automatic finalization (EXC-67).** This was not changed, and a system could change it. Manual finalization was considered, since it would also have removed R426.
   It was rejected because finalization loses no data and changes no answer, while an unfinalized cluster lacks each fix that needs a new format, such as
-  [W640](bugs/W640-recover-changes-field-values.md). Every unattended upgrade of 0.6.0's manual would have stayed in that state.
+  [W640](bugs/W640-recover-changes-field-values.md). Every unattended upgrade of 0.6.0's manual would have stayed in that state. [A way back](remaining-defaults.md#exc-67-the-upgrade-finalizes-itself) keeps the later writes.
 - **Requests without `Lagbound-Cluster` (EXC-68).** A request that names no cluster has the same bytes whichever cluster its sender means, and the first request of every client is one.
   A node must therefore answer all of them or none. Both clients send the header from their second request on, and tokens or TLS separate clusters for any other. Clients of 0.5.0 are released binaries.
 - **A running lost majority (K13).** [The proof](bugs/K13-lost-majority-returns-alone.md) stands. A node used to serve for one more second after it had met a successor, during the delay before each restart.

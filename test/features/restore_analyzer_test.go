@@ -3,6 +3,7 @@ package features_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"testing"
 
@@ -117,4 +118,24 @@ func TestBackupWithTheSecondAnalyzerIsRestoredBeforeAndAfterTheFinalization(t *t
 		mixed.restartNode(node, currentBinary)
 	}
 	mixed.waitUntil("the index is rebuilt", mixed.findsListedSize)
+}
+
+// EXC-67: a finalized cluster can return to the previous release with its later writes.
+func TestPreviousReleaseRestoresABackupFromAfterTheFinalization(t *testing.T) {
+	t.Parallel()
+	source, currentBinary := startPreviousEnglishCluster(t, localcluster.Config{NodeCount: 1})
+	config, directory := localcluster.Config{NodeCount: 1, Binary: os.Getenv("LAGBOUND_PREVIOUS_BINARY")}, t.TempDir()
+	source.writeOperations(newPut("sizes", object{"title": "sandals 38,39,40"}), newPut("sold", object{"title": "old coats"}))
+	source.restartNode(source.GetNodes()[0], currentBinary)
+	source.waitUntil("the index is rebuilt", source.findsListedSize)
+	source.writeOperations(newPut("later", object{"title": "new coats"}), object{"op": "delete", "id": "sold"})
+	source.requireSuccess("backup " + directory)
+
+	returned := &searchCluster{testCluster: startNodes(t, config)}
+	output, err := returned.runEarlierCommand("LAGBOUND_PREVIOUS_BINARY", "restore --replicas 1 "+directory, "")
+	require.NoError(t, err, output)
+	for _, id := range []string{"sizes", "later"} {
+		require.Equal(t, source.requireSuccess("get "+id), returned.requireSuccess("get "+id))
+	}
+	returned.requireWordCount(1, "coat")
 }
