@@ -256,6 +256,9 @@ func (r *rpc[Request, Response]) sendHedges(ctx, hedgingCtx context.Context) out
 		r.recordCopy(result)
 		if failure = result.findFailure(true); failure == nil {
 			final = result
+		} else if failure.Code == Overloaded && !r.isWrite {
+			// Another hedge would add to the overload for which the first attempt probably waits.
+			r.target.waitWhileResponsive(hedgingCtx, math.MaxInt64, readProbeDelay)
 		}
 		return failure
 	})

@@ -135,7 +135,11 @@ func (r *rpc[Request, Response]) getLateDelay() time.Duration {
 	if r.pacer == nil {
 		return readProbeDelay
 	}
-	return min(r.pacer.GetDelay(expectedDurationFactor*r.pacer.GetTypicalDuration()), readProbeDelay)
+	return min(r.getPacedDelay(), readProbeDelay)
+}
+
+func (r *rpc[Request, Response]) getPacedDelay() time.Duration {
+	return r.pacer.GetDelay(expectedDurationFactor * r.pacer.GetTypicalDuration())
 }
 
 // markLate keeps further reads away from e until it responds. delay is the result of getLateDelay.
@@ -150,8 +154,10 @@ func (e *endpoint) markLate(pacer *hedging.Pacer, delay time.Duration) {
 func (r *rpc[Request, Response]) waitForReadHedge(ctx context.Context, delay time.Duration) {
 	r.target.markLate(r.pacer, delay)
 	switch {
-	case delay == readProbeDelay:
+	case r.pacer == nil:
 		r.target.waitWhileResponsive(ctx, hedgeDelay-delay, readProbeDelay)
+	case delay == readProbeDelay: // In an overload, even hedgeDelay may be a typical duration.
+		r.target.waitWhileResponsive(ctx, max(hedgeDelay, r.getPacedDelay())-delay, readProbeDelay)
 	case r.pacer != &r.client.pacers.get:
 		r.target.waitWhileResponsive(ctx, hedgeDelay-delay, hedging.MinDuration)
 	}

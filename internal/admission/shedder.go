@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -17,10 +18,26 @@ const (
 	ShedRetryDelay = 100 * time.Millisecond
 )
 
+type shedPolicy struct {
+	passFactor, graceCount float64
+	horizon                time.Duration
+}
+
+var writeShedPolicy = shedPolicy{passFactor, graceCount, shedHorizon}
+
+// NewQueryShedder returns a Shedder of the index queries that a saturated replica would refuse. Such a query
+// wastes a scan on all its other nodes, so few more pass than are accepted. The horizon spans a coordinator's turns.
+func NewQueryShedder() *Shedder {
+	return &Shedder{policy: &shedPolicy{passFactor: 1.1, graceCount: 3, horizon: time.Second}}
+}
+
 // Shedder refuses, before they are even read, the writes that shard leaders
 // would refuse anyway. Decoding a tenfold burst would otherwise take the CPU that
 // the index needs. Its zero value is ready for concurrent use.
 type Shedder struct {
+	// policy is nil for writes.
+	policy *shedPolicy
+
 	mutex             sync.Mutex
 	updatedAt         time.Time
 	offered, accepted float64
@@ -30,7 +47,7 @@ type Shedder struct {
 
 func (s *Shedder) decay(now time.Time) {
 	if elapsed := now.Sub(s.updatedAt); elapsed >= time.Millisecond {
-		factor := computeDecay(elapsed, shedHorizon)
+		factor := computeDecay(elapsed, cmp.Or(s.policy, &writeShedPolicy).horizon)
 		s.offered, s.accepted, s.updatedAt = s.offered*factor, s.accepted*factor, now
 	}
 }
@@ -40,7 +57,8 @@ func (s *Shedder) Admit(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.decay(now)
-	if s.credit += min((passFactor*s.accepted+graceCount)/(s.offered+1), 1); s.credit >= 1 {
+	policy := cmp.Or(s.policy, &writeShedPolicy)
+	if s.credit += min((policy.passFactor*s.accepted+policy.graceCount)/(s.offered+1), 1); s.credit >= 1 {
 		s.credit--
 		return true
 	}

@@ -22,14 +22,7 @@ import (
 func newFixtureWithOutage(t *testing.T) (f *fixture, affectedID, otherID string) {
 	f = newFixture(t, 6)
 	f.loadListings(100)
-	f.change(func(data *fakeData) {
-		data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
-			if shard.keyRange == data.shards[1].keyRange {
-				return apierror.New(apierror.Unavailable, "no majority")
-			}
-			return nil
-		}
-	})
+	f.refuseSecondShard(func(transport.NodeID) *apierror.Error { return apierror.New(apierror.Unavailable, "no majority") })
 	ids := listIDs(0, 100)
 	isAffected := func(id string) bool { return f.router.GetTable().FindShard(record.NewKey(id).Hash()).ID == 2 }
 	return f, ids[slices.IndexFunc(ids, isAffected)], ids[slices.IndexFunc(ids, func(id string) bool { return !isAffected(id) })]

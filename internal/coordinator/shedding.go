@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/control/routing"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 var errShed = apierror.NewOverloaded(admission.ShedRetryDelay,
@@ -29,4 +33,19 @@ func (c *Coordinator) recordAdmission(operations []operation) {
 	if len(operations) > 0 {
 		c.shedder.Record(time.Now(), float64(acceptedCount)/float64(len(operations)))
 	}
+}
+
+var errQueryShed = apierror.NewOverloaded(admission.ShedRetryDelay,
+	"index queries arrive faster than the replicas of some shard serve them")
+
+// recordQueryAdmission takes the ranges that made an index query fail, if any.
+// Other refusals than those of a saturated replica may concern only this query.
+func (c *Coordinator) recordQueryAdmission(failures []routing.Failure) {
+	acceptedShare := 1.0
+	if slices.ContainsFunc(failures, func(failure routing.Failure) bool {
+		return failure.Error.Code == apierror.Overloaded && strings.Contains(failure.Error.Message, peerpb.ScanQueueName)
+	}) {
+		acceptedShare = 0
+	}
+	c.queryShedder.Record(time.Now(), acceptedShare)
 }

@@ -3,7 +3,6 @@ package routing
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -153,10 +152,10 @@ func (g *Gather[T]) waitUntilHedgeIsDue(ctx context.Context, slow sentCall, next
 		}
 		if remaining <= 0 {
 			cover := router.computeCover(router.GetTable(), slow.Ranges, next.excluded)
-			// A suspect is unlikely to answer sooner.
-			if remaining = hedgeDelay - age; remaining <= 0 || !slices.ContainsFunc(cover, func(assignment Assignment) bool {
-				return assignment.Node == 0 || router.isUnusable(assignment.Node)
-			}) {
+			for _, assignment := range cover {
+				remaining = max(remaining, router.getMinHedgeAge(assignment.Node)-age)
+			}
+			if remaining <= 0 {
 				return cover
 			}
 		}

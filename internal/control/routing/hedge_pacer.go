@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/hedging"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -12,6 +13,10 @@ const (
 	// as the use of the processors rises from idleProcessorUse to saturatedProcessorUse.
 	minHedgeShare, maxHedgeShare            = 0.05, 0.3
 	idleProcessorUse, saturatedProcessorUse = 0.5, 0.95
+
+	// A node is congested by the part of its latency that exceeds normalLatencyFactor times
+	// the typical call. A hedge waits congestionFactor times that long before it goes there.
+	normalLatencyFactor, congestionFactor = 2, 4
 
 	// maxHedgeDelay is half of the shortest Gather.CallTimeout.
 	maxHedgeDelay = 1500 * time.Millisecond
@@ -42,4 +47,14 @@ func getHedgeDelay(pacer *hedging.Pacer, expected time.Duration) time.Duration {
 		return min(max(pacer.GetDelay(pacer.GetTypicalDuration()), hedgeDelay), maxHedgeDelay)
 	}
 	return min(pacer.GetDelay(expected), maxHedgeDelay)
+}
+
+// getMinHedgeAge returns how old a call must be for a hedge to node, which may be 0. The calls
+// to a saturated copyset are always the slowest, so it would otherwise get all hedges of the cluster.
+func (r *Router) getMinHedgeAge(node transport.NodeID) time.Duration {
+	if node == 0 || r.isUnusable(node) {
+		return hedgeDelay
+	}
+	congestion := r.getHealth(node).getLatency() - normalLatencyFactor*r.allCalls.GetTypicalDuration()
+	return min(congestionFactor*congestion, maxHedgeDelay)
 }

@@ -180,3 +180,22 @@ func TestSingleReadIsHedgedEarlyAndSingleScanIsNot(t *testing.T) {
 		require.Equal(t, hedgeDelay/2, timeCalls(t, cluster.router, CountMethod, []Assignment{{2, ranges}}))
 	})
 }
+
+func TestSaturatedCopysetGetsNoHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTimedCluster(t, func(node transport.NodeID) time.Duration {
+			if node <= 4 {
+				return 10 * typicalCallDuration
+			}
+			return typicalCallDuration
+		})
+		for range 100 {
+			cluster.timeScan(t)
+		}
+		callCount := cluster.countCalls()
+		for range 100 {
+			cluster.timeScan(t)
+		}
+		require.EqualValues(t, 100*copysetCount, cluster.countCalls()-callCount)
+	})
+}

@@ -36,6 +36,10 @@ func (l *latencyRecord) getRelevance() float64 {
 	return float64(latencyHalfLife) / float64(latencyHalfLife+max(l.lastSample.getAge(), 0))
 }
 
+func (l *latencyRecord) getLatency() time.Duration {
+	return time.Duration(float64(l.latency.Load()) * l.getRelevance())
+}
+
 func (l *latencyRecord) recordLatency(sample time.Duration) {
 	average, weight := time.Duration(l.latency.Load()), max(1.0/sampleWeightDivisor, 1-l.getRelevance())
 	sample = min(sample, max(hedgeDelay, maxSampleFactor*average))
@@ -48,7 +52,7 @@ func (l *latencyRecord) recordLatency(sample time.Duration) {
 // to show when it has recovered. A node with a late call needs none for that. The randomness keeps the coordinators
 // from all choosing the same node.
 func (h *nodeHealth) drawRank() float64 {
-	latency := float64(h.latency.Load())*h.getRelevance() + float64(latencyFloor)
+	latency := float64(h.getLatency() + latencyFloor)
 	if start := h.lateSince.Load(); start != nil {
 		latency += lateCallWeight * float64(time.Since(*start))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
 // scanQueueTimeout is how long a read waits for a slot before it is refused.
@@ -22,6 +23,8 @@ const scanQueueTimeout = 500 * time.Millisecond
 // slot, and changes to a long one after some milliseconds, so a cheap read never waits for a long scan.
 type scanQueue struct {
 	short, long *semaphore.Weighted
+	// shortLimit bounds the reads that wait for a short slot.
+	shortLimit queueLimit
 	// delay measures the waits for a slot.
 	delay admission.DelayMeter
 }
@@ -36,28 +39,41 @@ func newScanQueue(processorCount int) *scanQueue {
 // runRead calls read with a scope that has only OnLongRead and Progress, or IsLong. A long read that must wait for a
 // slot or for scratch memory is ended and then repeated, so that it holds neither a short slot nor that memory meanwhile.
 func (q *scanQueue) runRead(ctx context.Context, read func(index.Scope) error) error {
-	err := q.runInSlot(ctx, q.short, "index queries", read)
+	err := q.runInSlot(ctx, q.short, peerpb.ScanQueueName, read)
 	if errors.Is(err, index.ErrRepeatAsLong) {
 		return q.runInSlot(ctx, q.long, "long index scans", read)
 	}
 	return err
 }
 
-func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted) bool {
+func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted, name string) error {
+	isShort := slots == q.short
 	if slots.TryAcquire(1) {
-		return true
+		if isShort {
+			q.shortLimit.recordImmediateStart()
+		}
+		return nil
 	}
 	start := time.Now()
+	if isShort && !q.shortLimit.tryEnter(start) {
+		return apierror.NewOverloaded(overloadRetryDelay, "%s arrive faster than this node serves them", name)
+	}
 	isAcquired := concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout)
-	q.delay.Record(time.Now(), time.Since(start))
-	return isAcquired
+	now := time.Now()
+	if q.delay.Record(now, now.Sub(start)); isShort {
+		q.shortLimit.leave(start, now, isAcquired)
+	}
+	if !isAcquired {
+		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
+	}
+	return nil
 }
 
 func (q *scanQueue) runInSlot(
 	ctx context.Context, slots *semaphore.Weighted, name string, read func(index.Scope) error,
 ) error {
-	if !q.acquireSlot(ctx, slots) {
-		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
+	if err := q.acquireSlot(ctx, slots, name); err != nil {
+		return err
 	}
 	defer func() { slots.Release(1) }()
 	if slots == q.long {
