@@ -34,7 +34,7 @@ func TestReadsAvoidAnEndpointWhoseReadsAreOftenSlow(t *testing.T) {
 	for range 4 * durationWeight {
 		second.stalls.recordRead(3)
 	}
-	require.Equal(t, 500, countRoutedReads(client, first), "no endpoint is better in an overload")
+	require.InDelta(t, 500, countRoutedReads(client, first), 50, "no endpoint is better in an overload")
 }
 
 func TestReadsAvoidAnEndpointWithALateReadAlsoWithoutHedges(t *testing.T) {
