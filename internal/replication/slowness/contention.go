@@ -3,7 +3,7 @@ package slowness
 import "time"
 
 // referenceWork is the processor time whose wait counts as a delay.
-const referenceWork = 30 * time.Millisecond
+const referenceWork = 15 * time.Millisecond
 
 // Contention measures how much of the processors other programs take. A timer's lateness misses most
 // of that, because the operating system favors a thread that has slept.

@@ -46,18 +46,16 @@ func (d Delays) sumMachine() time.Duration { return d.RoundTrip + d.Sync + d.Sch
 func (d Delays) sumAll() time.Duration     { return d.sumMachine() + d.Apply }
 
 const (
-	// meanHorizon is the time constant of a mean of Delays.
-	meanHorizon = 15 * time.Second
+	// These are the time constants of the two means of a peer's delays.
+	recentHorizon, longHorizon = time.Second, 15 * time.Second
 	// maxSampleDuration keeps one long pause from dominating a mean.
 	maxSampleDuration = 500 * time.Millisecond
 )
 
-func getMeanWeight(duration time.Duration) float64 { return float64(duration) / float64(meanHorizon) }
-
 // addToMean moves the mean d toward latest, which covers duration.
-func (d *Delays) addToMean(latest Delays, duration time.Duration) {
+func (d *Delays) addToMean(latest Delays, duration, horizon time.Duration) {
 	for i, field := range d.listFields() {
-		*field += time.Duration(float64(*latest.listFields()[i]-*field) * getMeanWeight(duration))
+		*field += time.Duration(float64(*latest.listFields()[i]-*field) * float64(duration) / float64(horizon))
 	}
 }
 
@@ -85,19 +83,21 @@ type peer struct {
 	probe      Probe
 	receivedAt time.Duration
 	// roundTrip is that of the probe which this node sent at echoedAt.
-	roundTrip, echoedAt time.Duration
-	mean                Delays
+	roundTrip, echoedAt  time.Duration
+	recentMean, longMean Delays
 	// comparison says whether this node is much slower than the peer.
 	comparison verdict
 }
 
-// getReference includes the mean, because nodes that stall equally often do so at different times.
-func (p *peer) getReference() Delays {
-	if p.mean.sumAll() > p.probe.Delays.sumAll() {
-		return p.mean
+// getRecentDelays rises with the latest probe at once.
+func (p *peer) getRecentDelays() Delays {
+	if p.recentMean.sumAll() > p.probe.Delays.sumAll() {
+		return p.recentMean
 	}
 	return p.probe.Delays
 }
+
+func (p *peer) getLongMean() Delays { return p.longMean }
 
 // NewDetector returns a detector whose caller, once per interval, calls Update and sends each peer a NewProbe.
 func NewDetector(interval time.Duration) *Detector {
@@ -120,7 +120,9 @@ func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Prob
 		p = &peer{echoedAt: now}
 		d.peers[node] = p
 	}
-	p.mean.addToMean(probe.Delays, min(max(probe.SentAt-p.probe.SentAt, 0), maxSampleDuration))
+	duration := min(max(probe.SentAt-p.probe.SentAt, 0), maxSampleDuration)
+	p.recentMean.addToMean(probe.Delays, duration, recentHorizon)
+	p.longMean.addToMean(probe.Delays, duration, longHorizon)
 	p.probe, p.receivedAt = probe, now
 	// An echo of an earlier process's probe is wrong, and the next one replaces it.
 	if probe.EchoedAt > 0 && probe.EchoedAt <= now {
@@ -133,19 +135,19 @@ func (d *Detector) AddProbe(now time.Duration, node transport.NodeID, probe Prob
 func (d *Detector) Update(now time.Duration, measured Delays, logBytes int64, members map[transport.NodeID]bool) {
 	elapsed := max(now-cmp.Or(d.updatedAt, now-d.interval), 1)
 	d.updatedAt = now
-	newSample := func(own, reference time.Duration, maxRelativeExcess float64) sample {
-		return sample{own, reference, min(elapsed, maxSampleDuration), float64(logBytes) / elapsed.Seconds(), maxRelativeExcess}
+	newSample := func(relativeExcess float64) sample {
+		return sample{relativeExcess, min(elapsed, maxSampleDuration), float64(logBytes) / elapsed.Seconds()}
 	}
 	maps.DeleteFunc(d.peers, func(node transport.NodeID, _ *peer) bool { return !members[node] })
 	measured.RoundTrip = d.getMedianRoundTrip(now)
-	reference := d.getReference()
-	d.addExcess(measured, reference)
-	if d.machine.addSample(newSample(measured.sumMachine(), reference.sumMachine(), maxMedianExcess)) {
+	recent, long := d.getReference((*peer).getRecentDelays), d.getReference((*peer).getLongMean)
+	d.addExcess(measured, recent)
+	if d.machine.addSample(newSample(computeExcess(measured.sumMachine(), recent.sumMachine(), long.sumMachine()))) {
 		d.machineCause = findLargestExcess(d.excess)
 	}
-	d.overall.addSample(newSample(measured.sumAll(), reference.sumAll(), maxMedianExcess))
+	d.overall.addSample(newSample(computeExcess(measured.sumAll(), recent.sumAll(), long.sumAll())))
 	for _, p := range d.peers {
-		p.comparison.addSample(newSample(measured.sumAll(), p.getReference().sumAll(), maxPeerExcess))
+		p.comparison.addSample(newSample(computeSustainedExcess(measured.sumAll(), p.getRecentDelays().sumAll())))
 	}
 	measured.Sync, measured.Apply = cmp.Or(measured.Sync, d.reported.Sync), cmp.Or(measured.Apply, d.reported.Apply)
 	d.reported = measured
@@ -167,13 +169,13 @@ func (d *Detector) getMedianRoundTrip(now time.Duration) time.Duration {
 
 // getReference returns the delays of the median peer. It rounds toward the slower peers,
 // so that only a minority can be slow. Without probes, only a stall counts.
-func (d *Detector) getReference() Delays {
+func (d *Detector) getReference(getDelays func(*peer) Delays) Delays {
 	if len(d.peers) == 0 {
 		return Delays{Sync: 2 * d.interval}
 	}
 	reports := make([]Delays, 0, len(d.peers))
 	for _, p := range d.peers {
-		reports = append(reports, p.getReference())
+		reports = append(reports, getDelays(p))
 	}
 	slices.SortFunc(reports, func(a, b Delays) int { return cmp.Compare(a.sumAll(), b.sumAll()) })
 	return reports[len(reports)/2]
@@ -247,7 +249,8 @@ func (d *Detector) ListFasterPeers(now time.Duration) (faster []FasterPeer) {
 		}
 	}
 	slices.SortFunc(faster, func(a, b FasterPeer) int {
-		return cmp.Or(cmp.Compare(d.peers[a.Node].mean.sumAll(), d.peers[b.Node].mean.sumAll()), cmp.Compare(a.Node, b.Node))
+		first, second := d.peers[a.Node].recentMean, d.peers[b.Node].recentMean
+		return cmp.Or(cmp.Compare(first.sumAll(), second.sumAll()), cmp.Compare(a.Node, b.Node))
 	})
 	return faster
 }

@@ -138,6 +138,18 @@ func TestOnlyASlowMinorityIsFoundAndRecovers(t *testing.T) {
 	}
 }
 
+func TestEarlierDelaysOfAllNodesHideNoSlowNode(t *testing.T) {
+	c := newCluster(t, 3)
+	for _, m := range c.machines {
+		m.delays.Scheduling = 200 * time.Millisecond
+	}
+	c.runFor(time.Minute)
+	c.heal()
+	c.machines[0].linkDelay = 25 * time.Millisecond
+	c.runFor(6 * time.Second)
+	c.requireCause(Network)
+}
+
 func TestSpikesAndIdlePeersMakeNoNodeSlow(t *testing.T) {
 	c, random := newCluster(t, 3), rand.New(rand.NewPCG(1, 0))
 	for sample := range 20_000 {

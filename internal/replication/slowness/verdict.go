@@ -9,10 +9,9 @@ const (
 	// A sample adds its duration to the score for each multiple of the limit beyond the first. So a long stall
 	// outweighs many healthy samples, each of which takes its duration off.
 	slowScore, maxScore = 1750 * time.Millisecond, 20 * time.Second
-	// A sample counts with at most this multiple of the limit. The first only keeps products from overflowing.
-	// With the second, a node must be slow for most of the time: among nodes that all stall now and then, the one
-	// without a recent stall would otherwise get every leadership.
-	maxMedianExcess, maxPeerExcess = 1e6, 2
+	// Against what a peer shows now, a sample counts with at most this multiple of the limit, so a node must be slow
+	// for most of the time. Among nodes that all stall now and then, each would otherwise be slow in turn.
+	maxRecentExcess = 2.5
 	// One stall shows in up to two samples, and makes no node slow by itself.
 	minSlowSampleCount = 3
 
@@ -42,10 +41,26 @@ type Retained struct {
 
 // sample compares this node's delay with a reference.
 type sample struct {
-	own, reference, duration time.Duration
+	// relativeExcess is the excess over the reference, as a multiple of the limit.
+	relativeExcess float64
+	duration       time.Duration
 	// load is in bytes of log entries per second.
-	load              float64
-	maxRelativeExcess float64
+	load float64
+}
+
+func computeRelativeExcess(own, reference time.Duration) float64 {
+	const maxResult = 1e6 // Its product with a duration must not overflow.
+	return min(float64(own-reference)/float64(reference+max(reference, minExcess)), maxResult)
+}
+
+// computeSustainedExcess finds a delay that lasts, whatever the peer's earlier delays were.
+func computeSustainedExcess(own, recentReference time.Duration) float64 {
+	return min(computeRelativeExcess(own, recentReference), maxRecentExcess)
+}
+
+// computeExcess also finds bursts that the peer has not had for a long time.
+func computeExcess(own, recentReference, longReference time.Duration) float64 {
+	return max(computeSustainedExcess(own, recentReference), computeRelativeExcess(own, max(recentReference, longReference)))
 }
 
 // verdict turns noisy samples into a state that seldom changes.
@@ -68,16 +83,15 @@ type verdict struct {
 // addSample reports whether the sample has made the node slow.
 func (v *verdict) addSample(s sample) bool {
 	v.age += s.duration
-	relativeExcess := min(float64(s.own-s.reference)/float64(s.reference+max(s.reference, minExcess)), s.maxRelativeExcess)
 	if v.isSlow {
-		v.updateRecovery(s, relativeExcess)
+		v.updateRecovery(s)
 		return false
 	}
-	v.score = min(max(v.score+time.Duration((relativeExcess-1)*float64(s.duration)), 0), maxScore)
+	v.score = min(max(v.score+time.Duration((s.relativeExcess-1)*float64(s.duration)), 0), maxScore)
 	if v.score == 0 {
 		v.slowSampleCount = 0
 	}
-	if relativeExcess <= 1 {
+	if s.relativeExcess <= 1 {
 		return false
 	}
 	if v.slowSampleCount++; v.slowSampleCount < minSlowSampleCount || v.score < slowScore {
@@ -91,14 +105,14 @@ func (v *verdict) addSample(s sample) bool {
 	return true
 }
 
-// updateRecovery takes the sample's excess as a fraction of the limit. The healthy time stands still at a mean of half.
-func (v *verdict) updateRecovery(s sample, relativeExcess float64) {
-	gain := min(1-2*relativeExcess, 1) * float64(s.duration)
+// updateRecovery keeps the healthy time level while the mean excess is half of the limit.
+func (v *verdict) updateRecovery(s sample) {
+	gain := min(1-2*s.relativeExcess, 1) * float64(s.duration)
 	v.healthyTime = min(max(v.healthyTime+time.Duration(max(gain, -float64(minRecoveryTime))), 0), v.recoveryTime)
 	switch {
-	case relativeExcess > 1:
+	case s.relativeExcess > 1:
 		v.retention = min(v.retention+retentionFactor*s.duration, maxRetention)
-		v.slowLoad += (s.load - v.slowLoad) * getMeanWeight(s.duration)
+		v.slowLoad += (s.load - v.slowLoad) * float64(s.duration) / float64(longHorizon)
 	case !v.isCurrent() && s.load+idleLoad >= minLoadShare*v.slowLoad:
 		v.retention = max(v.retention-maxRetention/minRecoveryTime*s.duration, 0)
 	default:
