@@ -33,10 +33,16 @@ type electionState struct {
 	ignoredPreVote *raftpb.Message
 }
 
-// getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one.
+// getVoterRank returns how many voters other than excluded precede this replica. All precede a slow one once more.
 func (r *Replica) getVoterRank(excluded uint64) (rank int64) {
 	for _, member := range r.applied.Members {
-		if member.IsVoter() && (member.ReplicaID < r.id || r.isSlow()) && member.ReplicaID != excluded {
+		if !member.IsVoter() || member.ReplicaID == excluded {
+			continue
+		}
+		if member.ReplicaID < r.id {
+			rank++
+		}
+		if r.isSlow() {
 			rank++
 		}
 	}

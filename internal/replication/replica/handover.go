@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
@@ -83,7 +85,7 @@ func (r *Replica) handOverIfSlow() bool {
 		r.leadership.servingTick = r.environment.Tick
 	}
 	if r.isSlow() || r.environment.IsRecovering {
-		return r.transferTo(r.chooseBetterLeader())
+		return r.transferWithoutAcknowledgment(r.chooseBetterLeader())
 	}
 	if r.countTicksSince(r.leadership.servingTick) <= maxUnavailableIndexTicks {
 		return false
@@ -91,6 +93,23 @@ func (r *Replica) handOverIfSlow() bool {
 	// An index that is behind needs the node's processors, and its hints come too late for the others.
 	successor := r.chooseBetterLeader()
 	return r.isServing(successor) && r.transferTo(successor)
+}
+
+// transferWithoutAcknowledgment is transferTo for a leader that may be slow to receive the acknowledgments
+// for which Raft waits. The request follows the last entry in the stream. If that was lost, the campaign may fail.
+func (r *Replica) transferWithoutAcknowledgment(successor membership.Member) bool {
+	if r.node.BasicStatus().LeadTransferee != raft.None {
+		return successor.ReplicaID != 0
+	}
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isSent := progress.State == tracker.StateReplicate && progress.Next > r.lastIndex
+		if id == successor.ReplicaID && isSent && progress.Match < r.lastIndex {
+			r.outbox.release(&raftpb.Message{
+				Type: raftpb.MsgTimeoutNow.Enum(), To: new(id), From: new(r.id), Term: new(r.hardState.Term),
+			})
+		}
+	})
+	return r.transferTo(successor)
 }
 
 // chooseBetterLeader returns a caught-up voter that is not slow: the preferred leader, or else the fastest.

@@ -89,6 +89,29 @@ func TestLeaderWhoseIndexIsBehindHandsOverToAVoterThatServes(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderHandsOverBeforeItsLastEntryIsAcknowledged(t *testing.T) {
+	d := newDriver(t, 1, 3)
+	d.becomeLeader()
+	d.exchangeHeartbeats(HeartbeatTicks, 0, 0)
+	d.step(Propose{Data: []byte("value"), Done: func(any, error) {}})
+	d.requireSent(raftpb.MsgApp, 2, 3)
+	d.environment.IsSlow = true
+	d.step(HandOver{RequiresBetterLeader: true})
+	d.requireSent(raftpb.MsgTimeoutNow, 2)
+	d.step(HandOver{RequiresBetterLeader: true})
+	d.requireSent(raftpb.MsgTimeoutNow)
+}
+
+func TestSlowVotersCampaignLastAndInTurn(t *testing.T) {
+	var ranks []int64
+	for id, isSlow := range []bool{true, true, false} {
+		r := newDriver(t, transport.NodeID(id+1), 3).replica
+		r.environment.IsSlow = isSlow
+		ranks = append(ranks, r.getVoterRank(0))
+	}
+	require.Equal(t, []int64{3, 4, 2}, ranks)
+}
+
 func TestSlowLearnerReportsNoBacklog(t *testing.T) {
 	learner := &Replica{id: 1, environment: Environment{IsSlow: true}}
 	learner.applied.Members = []membership.Member{{ReplicaID: 1, Node: 1, Learner: true}}
