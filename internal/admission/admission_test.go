@@ -2,7 +2,6 @@ package admission
 
 import (
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +26,7 @@ type simulatedReplica struct {
 	isDown, isSlowMachine bool
 	report                Report
 	maxLag                time.Duration
-	// contendedRate, unless 0, is the logged rate at which reads wait targetReadDelay.
-	contendedRate float64
+	applyDelay            time.Duration
 }
 
 type simulation struct {
@@ -60,13 +58,6 @@ func (s *simulation) getLag(replica *simulatedReplica) time.Duration {
 	return 0
 }
 
-// getLoggedRate returns the weight per second over the last delayHorizon.
-func (s *simulation) getLoggedRate() float64 {
-	first, _ := slices.BinarySearchFunc(s.admittedAt, s.now.Add(-delayHorizon), time.Time.Compare)
-	end, _ := slices.BinarySearchFunc(s.admittedAt, s.now, time.Time.Compare)
-	return float64((end-first)*testWeight) / delayHorizon.Seconds()
-}
-
 func (s *simulation) exchangeReports() {
 	var reports []Report
 	for node, replica := range s.replicas {
@@ -79,9 +70,7 @@ func (s *simulation) exchangeReports() {
 				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
 		}
-		if replica.contendedRate > 0 {
-			replica.report.ApplyDelay = time.Duration(float64(targetReadDelay) * math.Pow(s.getLoggedRate()/replica.contendedRate, 2))
-		}
+		replica.report.ApplyDelay = replica.applyDelay
 		reports = append(reports, replica.report)
 	}
 	s.controller.Update(s.now, s.getLeaderState(), reports, len(reports))
@@ -242,11 +231,7 @@ func TestMachineThatIsSlowAfterAPauseLimitsNothing(t *testing.T) {
 func TestMinorityDelaysNoWriteThatTheMajorityCanTake(t *testing.T) {
 	for _, rate := range []float64{10_000, 40_000, 70_000} {
 		s := newSimulation(100_000, 100_000, rate)
-		s.offer(90_000, time.Second, false)
-		for range 30 {
-			s.controller.RecordOverload(s.now)
-			require.InDelta(t, 90_000, s.offer(90_000, time.Second, false), 1)
-		}
+		require.InDelta(t, 90_000, s.offer(90_000, 30*time.Second, false), 1)
 		require.LessOrEqual(t, s.maxForegroundWait, testStep)
 	}
 }

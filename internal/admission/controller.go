@@ -27,7 +27,6 @@ type Controller struct {
 	laggards   laggardSet
 	ledger     ledger
 	slowStart  slowStart
-	readDelay  readDelayLimit
 	saturation saturation
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
@@ -57,15 +56,8 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 	_, indexed := c.ledger.findReported(c.policy.IndexedWeight)
 	c.slowStart.update(now, leader.LagBound, indexed.Work, c.policy.serving)
 	c.updateSharedWindow(c.getEffectiveWeight(leader.getAdmittedWeight(), Work{}), leader.IsFollower)
-	if leader.exceedsApplyBacklog(maxApplyBacklog/2) || leader.getAdmittedWeight()+c.policy.Window/2 > c.policy.Limit {
-		c.RecordOverload(now)
-	}
-	c.readDelay.update(now, &c.policy)
-	c.saturation.update(now, c.readDelay.offeredRate, c.policy.DrainRate)
+	c.saturation.update(now, c.policy.DrainRate)
 }
-
-// RecordOverload notes that more writes arrive than the shard can take, so that they yield to reads.
-func (c *Controller) RecordOverload(now time.Time) { c.readDelay.overloadedAt = now }
 
 // GetPolicy returns the limits that follow from the latest reports. It is valid until Update.
 func (c *Controller) GetPolicy() *Policy { return &c.policy }
@@ -168,7 +160,7 @@ func (c *Controller) delayOrRefuse(
 	now time.Time, leader LeaderState, request Request, reason Reason, delay time.Duration,
 ) Decision {
 	c.waitReasons[request.getClass()] = reason
-	if request.Elastic && (reason == IndexLag || reason == ReadDelay || reason == CatchUp) && c.mustYield(now, request) {
+	if request.Elastic && (reason == IndexLag || reason == CatchUp) && c.mustYield(now, request) {
 		reason = ElasticYield
 	}
 	rate, _ := c.getRateLimit(leader.getAdmittedWeight())
@@ -176,14 +168,11 @@ func (c *Controller) delayOrRefuse(
 	if request.getClass() == foregroundClass {
 		c.saturation.waitedAt = now
 	}
-	if queueDelay >= maxWait/2 && !request.Elastic {
-		c.readDelay.longQueueAt = now
-	}
 	if request.Waited < maxWait && queueDelay < maxWait {
 		return Decision{Action: Wait, Reason: reason, Delay: min(delay, maxWait-request.Waited)}
 	}
 	if !request.Elastic {
-		c.readDelay.refusedWeight += request.Weight
+		c.saturation.offeredWeight += request.Weight
 		c.saturation.hasRefused = c.saturation.hasRefused || reason == CatchUp
 	}
 	return newRefusal(reason, queueRetryDelay)

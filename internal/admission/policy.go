@@ -14,7 +14,7 @@ const (
 
 	// elasticWindowDivisor leaves most of each window to foreground writes.
 	elasticWindowDivisor = 5
-	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
+	// A minority's window does not limit writes to less than floorShare of the majority's drain rate.
 	floorShare = 0.5
 )
 

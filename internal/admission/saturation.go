@@ -3,8 +3,11 @@ package admission
 import "time"
 
 const (
-	// A shard becomes saturated once writes have waited for minWaitShare of the time, as a mean over sustainedHorizon.
-	minWaitShare = 0.75
+	// A shard becomes saturated once writes have waited for minWaitShare of the time, as a mean over saturationHorizon.
+	minWaitShare      = 0.75
+	saturationHorizon = time.Second
+	// A write that has waited within waitLifetime counts as waiting.
+	waitLifetime = 100 * time.Millisecond
 	// It stays so until no write has waited for saturationLifetime, or a minority refuses what the majority could take.
 	saturationLifetime = 10 * time.Second
 	// Clients shed refused writes, so an overload may look like the latter. If the shard is soon saturated again,
@@ -17,6 +20,9 @@ const (
 type saturation struct {
 	isSaturated bool
 	waitShare   float64
+	// offeredRate is a mean of the weight per second that is admitted or refused, and offeredWeight the sum since updatedAt.
+	offeredRate   float64
+	offeredWeight uint64
 	// waitedAt is when a foreground write last had to wait.
 	waitedAt, updatedAt time.Time
 	// hasRefused means that a minority's limit has refused a write since updatedAt.
@@ -25,13 +31,18 @@ type saturation struct {
 	firstAt, lastAt, heldUntil time.Time
 }
 
-// update takes the weight per second that writers offer, and that the majority drains.
-func (s *saturation) update(now time.Time, offeredRate, drainRate float64) {
-	decay := computeDecay(min(now.Sub(s.updatedAt), delayHorizon), sustainedHorizon)
-	if s.waitShare *= decay; now.Sub(s.waitedAt) < delayHorizon/2 {
+// update takes the weight per second that the majority drains.
+func (s *saturation) update(now time.Time, drainRate float64) {
+	elapsed := min(now.Sub(s.updatedAt), 2*waitLifetime)
+	if elapsed <= 0 {
+		return
+	}
+	decay := computeDecay(elapsed, saturationHorizon)
+	s.offeredRate += (float64(s.offeredWeight)/elapsed.Seconds() - s.offeredRate) * (1 - decay)
+	if s.waitShare *= decay; now.Sub(s.waitedAt) < waitLifetime {
 		s.waitShare += 1 - decay
 	}
-	switch overload := offeredRate / max(drainRate, 1); {
+	switch overload := s.offeredRate / max(drainRate, 1); {
 	case s.isSaturated:
 		s.lastAt = now
 		if s.hasRefused && overload < 1 && now.After(s.heldUntil) || now.Sub(s.waitedAt) >= saturationLifetime {
@@ -43,5 +54,5 @@ func (s *saturation) update(now time.Time, offeredRate, drainRate float64) {
 		}
 		s.isSaturated, s.heldUntil = true, now.Add(min(now.Sub(s.firstAt), maxSaturationHold))
 	}
-	s.updatedAt, s.hasRefused = now, false
+	s.updatedAt, s.offeredWeight, s.hasRefused = now, 0, false
 }

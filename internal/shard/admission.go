@@ -120,13 +120,7 @@ func (r *Replica) reserveProposal(proposal *Proposal) error {
 	if proposal.request.Elastic && budget.Used() > budget.Limit()/2 {
 		return errElasticMemory
 	}
-	err := budget.TryReserve(proposal.getMemoryBytes())
-	if err != nil && !proposal.request.Elastic {
-		r.proposer.mutex.Lock()
-		defer r.proposer.mutex.Unlock()
-		r.proposer.controller.RecordOverload(time.Now())
-	}
-	return err
+	return budget.TryReserve(proposal.getMemoryBytes())
 }
 
 // decideWaiting repeats the decision about the waiting commands.
