@@ -2,13 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 type fanOutLimiter struct {
 	limit     int64
 	available *semaphore.Weighted
+	queue     admission.QueueLimit
 	// longScanShares is that of longScanPermit. All requests have one budget, so they use that of the bounded limiter.
 	longScanShares *semaphore.Weighted
 }
@@ -59,7 +61,10 @@ func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, 
 	if isBatched {
 		weight = max(1, weight/batchedCallsPerCall)
 	}
-	if !concurrent.AcquireWithin(ctx, l.available, weight, fanOutTimeout) {
+	switch _, err := l.queue.Acquire(ctx, l.available, weight, fanOutTimeout); {
+	case errors.Is(err, admission.ErrQueueFull):
+		return apierror.NewOverloaded(fanOutTimeout/4, "index queries arrive faster than this node's %d calls serve them", l.limit)
+	case err != nil:
 		return apierror.NewOverloaded(fanOutTimeout/4,
 			"index queries have waited more than %s for one of this node's %d calls", fanOutTimeout, l.limit)
 	}

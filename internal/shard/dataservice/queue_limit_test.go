@@ -37,12 +37,12 @@ func offerScans(t *testing.T, q *scanQueue, burstSize int, interval, duration ti
 func TestSaturatedScanQueueStaysShortAtItsCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newScanQueue(2)
-		offerScans(t, q, 3, 2*time.Millisecond, 3*queueWindow)
-		served := offerScans(t, q, 3, 2*time.Millisecond, 2*limitLifetime)
+		offerScans(t, q, 3, 2*time.Millisecond, 3*time.Second)
+		served := offerScans(t, q, 3, 2*time.Millisecond, 10*time.Second)
 		require.InEpsilon(t, 10_000, len(served), 0.02)
-		require.Less(t, served[len(served)-1], 2*targetQueueDelay)
+		require.Less(t, served[len(served)-1], 80*time.Millisecond)
 
-		offerScans(t, q, 1, 2*time.Millisecond, 2*limitLifetime)
+		offerScans(t, q, 1, 2*time.Millisecond, 10*time.Second)
 		require.Len(t, offerScans(t, q, 400, time.Second, time.Second), 400, "the limit has ended")
 	})
 }

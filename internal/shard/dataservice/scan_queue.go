@@ -10,7 +10,6 @@ import (
 
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/index"
 	"github.com/lagbound/lagbound/internal/index/rowtable"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -23,8 +22,7 @@ const scanQueueTimeout = 500 * time.Millisecond
 // slot, and changes to a long one after some milliseconds, so a cheap read never waits for a long scan.
 type scanQueue struct {
 	short, long *semaphore.Weighted
-	// shortLimit bounds the reads that wait for a short slot.
-	shortLimit queueLimit
+	shortLimit  admission.QueueLimit
 	// delay measures the waits for a slot.
 	delay admission.DelayMeter
 }
@@ -47,23 +45,18 @@ func (q *scanQueue) runRead(ctx context.Context, read func(index.Scope) error) e
 }
 
 func (q *scanQueue) acquireSlot(ctx context.Context, slots *semaphore.Weighted, name string) error {
-	isShort := slots == q.short
-	if slots.TryAcquire(1) {
-		if isShort {
-			q.shortLimit.recordImmediateStart()
-		}
-		return nil
+	limit := &q.shortLimit
+	if slots == q.long {
+		limit = new(admission.QueueLimit) // A few callers of long scans make a standing queue, so it is never limited.
 	}
-	start := time.Now()
-	if isShort && !q.shortLimit.tryEnter(start) {
+	waited, err := limit.Acquire(ctx, slots, 1, scanQueueTimeout)
+	if waited > 0 {
+		q.delay.Record(time.Now(), waited)
+	}
+	switch {
+	case errors.Is(err, admission.ErrQueueFull):
 		return apierror.NewOverloaded(overloadRetryDelay, "%s arrive faster than this node serves them", name)
-	}
-	isAcquired := concurrent.AcquireWithin(ctx, slots, 1, scanQueueTimeout)
-	now := time.Now()
-	if q.delay.Record(now, now.Sub(start)); isShort {
-		q.shortLimit.leave(start, now, isAcquired)
-	}
-	if !isAcquired {
+	case err != nil:
 		return apierror.NewOverloaded(overloadRetryDelay, "%s have waited more than %s on this node", name, scanQueueTimeout)
 	}
 	return nil

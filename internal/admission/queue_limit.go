@@ -1,15 +1,27 @@
-package dataservice
+package admission
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lagbound/lagbound/internal/base/concurrent"
+)
+
+// The errors of QueueLimit.Acquire.
+var (
+	ErrQueueFull    = errors.New("the queue is full")
+	ErrQueueTimeout = errors.New("the wait in the queue has ended")
 )
 
 const (
 	// A queue stands if no read of a whole queueWindow, and of at least minSampleCount, started within standingDelay.
 	// A burst, or a stall of the machine, does not make it stand.
 	queueWindow, standingDelay = time.Second, 100 * time.Millisecond
-	minSampleCount             = 64
+	minSampleCount             = 32
 	// A queue that has stood is limited to what it serves in targetQueueDelay. The limit ends
 	// limitLifetime after the last window in which it refused one read for each startsPerRefusal.
 	targetQueueDelay, limitLifetime = 40 * time.Millisecond, 5 * time.Second
@@ -17,9 +29,9 @@ const (
 	minQueueLength                  = 4
 )
 
-// queueLimit keeps the queue of a saturated node short. A longer one would serve no more reads,
-// and would make all of them slow, whereas a prompt refusal lets the coordinator ask another replica.
-type queueLimit struct {
+// QueueLimit keeps the queue of a saturated semaphore short. A longer one would serve no more reads, and would make
+// all of them slow, whereas a prompt refusal lets the caller ask another node. Its zero value is ready for concurrent use.
+type QueueLimit struct {
 	mutex             sync.Mutex
 	length, maxLength int
 	// lastChange is that of length.
@@ -35,8 +47,27 @@ type queueStatistics struct {
 	queuedTime  time.Duration
 }
 
+// Acquire takes weight of slots, which must be the same in each call, and returns how long it has waited.
+func (l *QueueLimit) Acquire(
+	ctx context.Context, slots *semaphore.Weighted, weight int64, timeout time.Duration,
+) (time.Duration, error) {
+	if slots.TryAcquire(weight) {
+		l.recordImmediateStart()
+		return 0, nil
+	}
+	entry := time.Now()
+	if !l.tryEnter(entry) {
+		return 0, ErrQueueFull
+	}
+	isAcquired, now := concurrent.AcquireWithin(ctx, slots, weight, timeout), time.Now()
+	if l.leave(entry, now, isAcquired); !isAcquired {
+		return now.Sub(entry), ErrQueueTimeout
+	}
+	return now.Sub(entry), nil
+}
+
 // recordImmediateStart counts a read that did not join the queue.
-func (l *queueLimit) recordImmediateStart() {
+func (l *QueueLimit) recordImmediateStart() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.window.startedCount++
@@ -44,7 +75,7 @@ func (l *queueLimit) recordImmediateStart() {
 }
 
 // tryEnter reports whether a read may join the queue. It must then call leave.
-func (l *queueLimit) tryEnter(now time.Time) bool {
+func (l *QueueLimit) tryEnter(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.advanceLocked(now); now.Before(l.limitEnd) && l.length >= l.maxLength {
@@ -56,7 +87,7 @@ func (l *queueLimit) tryEnter(now time.Time) bool {
 }
 
 // leave takes the argument of tryEnter as entry.
-func (l *queueLimit) leave(entry, now time.Time, hasStarted bool) {
+func (l *QueueLimit) leave(entry, now time.Time, hasStarted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.advanceLocked(now)
@@ -69,7 +100,7 @@ func (l *queueLimit) leave(entry, now time.Time, hasStarted bool) {
 	}
 }
 
-func (l *queueLimit) advanceLocked(now time.Time) {
+func (l *QueueLimit) advanceLocked(now time.Time) {
 	window := &l.window
 	if now.After(l.lastChange) {
 		if l.length > 0 {
