@@ -128,6 +128,8 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Latency matrix](latency-matrix.md)
 - [The cost of an idle node](idle-cost.md)
 - [Latency of wide fan-outs](fan-out.md)
+- [Choosing replicas, and hedging early](hedging.md)
+- [One saturated copyset](saturated-copyset.md)
 - [Attaching records to scans](attached-records.md)
 - [Batching index queries in a large cluster](query-batching.md)
 - [Keeping a batch together](batch-steps.md)

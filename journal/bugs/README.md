@@ -675,3 +675,5 @@
 - [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
 - [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
 - [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)
+- [H460: one unavailable shard made the Go client refuse reads of the others](H460-unavailable-shard-starves-go-reads.md)
+- [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
