@@ -49,7 +49,8 @@ With 30 nodes, of which four in seven lost 12%, two lost 30% in bursts of 8 ms, 
 | share 30% | 23.9, 73 | 25.4, 58 | 13.7, 52 | 37, 125 | 35.3 |
 | share 15%, and every scan sent twice at once | 18.6, 53 | 20.0, 55 | 14.1, 51 | 40, 94 | 39.8 |
 
-So early hedges take 0 to 30% off p99 and almost nothing off p50, for 7 to 29% more CPU time at these low rates. The client's preference for quick coordinators came after these runs, and was not measured by itself.
+So early hedges take 0 to 30% off p99 and almost nothing off p50, for 7 to 29% more CPU time at these low rates. A share above 15% gained nothing that exceeds the noise, so that is the maximum.
+The client's preference for quick coordinators came after these runs, and was not measured by itself.
 
 ## Wrong guesses, and what was not kept
 
