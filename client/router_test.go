@@ -48,9 +48,9 @@ func TestKeyReadsOfALargeClusterGoToAllLeaders(t *testing.T) {
 	require.Eventually(t, func() bool { return client.router.findKeyReader("a") != leader }, time.Minute, time.Millisecond)
 }
 
-func TestQueriesSpreadOverTheUsableLeadersWithoutBatches(t *testing.T) {
+func TestQueriesSpreadOverTheUsableLeaders(t *testing.T) {
 	store := newFakeStore()
-	store.turnDuration = time.Microsecond
+	store.turnDuration = 3 * time.Millisecond
 	seed := (&fakeNode{store: store}).start(t)
 	for i := range uint64(3) {
 		store.routes = append(store.routes, &lagboundv1.Route{

@@ -101,7 +101,7 @@ func (e *endpoint) markDownUnlessResponsive() {
 // avoidStalls returns target, or another endpoint that has lately done better.
 func (c *Client) avoidStalls(target *endpoint) *endpoint {
 	isSilent, duration := target.checkSilence(), target.stalls.getRelativeDuration()
-	if hasBatches(c.router.getClock()) {
+	if c.router.getClock().TurnDuration > 0 {
 		duration /= turnSpeedFactor
 	}
 	if !isSilent && duration <= 1 {

@@ -32,8 +32,8 @@ func (f *fixture) applyLoad(load *peerpb.NodeLoad, coordinators ...*Coordinator)
 	}
 }
 
-func (f *fixture) searchConcurrently(search func() (*lagboundv1.SearchResponse, error), expectedIDs []string) {
-	concurrent.RunParallel(20, func(int) {
+func (f *fixture) searchConcurrently(callerCount int, search func() (*lagboundv1.SearchResponse, error), expectedIDs []string) {
+	concurrent.RunParallel(callerCount, func(int) {
 		response, err := search()
 		assert.NoError(f.t, err)
 		assert.Equal(f.t, expectedIDs, extractIDs(response.GetRecords()))
@@ -46,28 +46,31 @@ func TestQueriesWaitOnlyAsLongAsTheLoadRequires(t *testing.T) {
 		f := newFixture(t, 15)
 		f.loadListings(100)
 		search := func() (*lagboundv1.SearchResponse, error) {
-			return Service{f.Coordinator}.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+			return f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
 		}
 		for _, test := range []struct {
-			processorUse   float32
-			queryRate      float32
-			expectedTurnUs uint32
-			maxWait        time.Duration
-		}{{0.5, 50, 1, 0}, {0.95, 1000, 12_000, time.Second}, {0.5, 1000, 3000, 2 * time.Millisecond}, {0.5, 50, 1, 0}} {
+			name                    string
+			processorUse, queryRate float32
+			callerCount             int
+			expectedTurnUs          uint32
+			expectedWait            time.Duration
+		}{
+			{"lone caller", 1, 20, 1, 3000, 0},
+			{"sudden load", 0.5, 0, 20, 3000, time.Millisecond},
+			{"saturated nodes", 0.95, 1000, 20, 12_000, maxBatchDuration},
+			{"full batch", 0.95, 1000, maxQueriesPerBatch, 12_000, 0},
+			{"spare processors", 0.5, 1000, 1, 3000, time.Millisecond},
+			{"few queries", 0.5, 20, 2, 3000, 0},
+		} {
 			f.applyLoad(&peerpb.NodeLoad{ProcessorUse: test.processorUse, QueryRate: test.queryRate}, f.Coordinator)
 			routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
 			require.NoError(t, err)
-			require.Equal(t, test.expectedTurnUs, routes.GetQueryTurnUs())
-			start, batchedCount, forwardedCount := time.Now(), f.countBatchedCalls(), f.forwardedCount.Load()
-			f.searchConcurrently(search, listIDs(0, 10))
-			require.LessOrEqual(t, time.Since(start), test.maxWait)
-			if test.expectedTurnUs > 1 {
-				require.Greater(t, f.countBatchedCalls(), batchedCount)
-				continue
-			}
-			require.Equal(t, batchedCount, f.countBatchedCalls())
-			require.Equal(t, forwardedCount, f.forwardedCount.Load())
+			require.Equal(t, test.expectedTurnUs, routes.GetQueryTurnUs(), test.name)
+			start := time.Now()
+			f.searchConcurrently(test.callerCount, search, listIDs(0, 10))
+			require.Equal(t, test.expectedWait, time.Since(start), test.name)
 		}
+		require.Nil(t, f.turns.getBatchSchedule(time.Now()), "nothing is forwarded")
 	})
 }
 
@@ -79,7 +82,7 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 		f.deleteUnindexed(50)
 		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 1, QueryRate: 1000}, f.Coordinator)
 		f.change(func(data *fakeData) { data.paused[4] = true })
-		f.searchConcurrently(func() (*lagboundv1.SearchResponse, error) {
+		f.searchConcurrently(20, func() (*lagboundv1.SearchResponse, error) {
 			return f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
 		}, listIDs(50, 60))
 		require.Positive(t, f.countBatchedCalls())

@@ -33,7 +33,7 @@ func (c *Coordinator) GetRoutes(ctx context.Context, _ *lagboundv1.GetRoutesRequ
 		return nil, err
 	}
 	response := &lagboundv1.GetRoutesResponse{
-		QueryTurnUs: uint32(c.getAnnouncedTurnDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
+		QueryTurnUs: uint32(c.getClientTurnDuration(table.State).Microseconds()), UnixUs: time.Now().UnixMicro(),
 	}
 	for _, shard := range table.Shards {
 		route := &lagboundv1.Route{FirstHash: shard.Range.First}

@@ -15,9 +15,6 @@ import (
 const (
 	// minTurnCoverSize is the least number of nodes that a query must ask for turns to save anything.
 	minTurnCoverSize = 5
-	// spreadTurnDuration is announced while there are no batches. Turns this short spread the queries over all
-	// leaders, whereas 0 would make the clients of earlier releases send them to their configured endpoints.
-	spreadTurnDuration = time.Microsecond
 	// The turns of batches double from minTurnDuration to maxTurnDuration.
 	minTurnDuration, maxTurnDuration = 3 * time.Millisecond, 12 * time.Millisecond
 	// minBatchSize is the number of queries per turn from which a batch saves more than their forwarding costs.
@@ -161,15 +158,24 @@ func (c *Coordinator) planTurns(table *routing.Table, reports nodeReports) {
 	}
 }
 
-// getAnnouncedTurnDuration returns 0 only for a cluster that is too small for turns.
-func (c *Coordinator) getAnnouncedTurnDuration(state *metadata.State) time.Duration {
+// getPlannedTurnDuration returns the turn that nodes follow, or 0 while they forward no queries.
+func (c *Coordinator) getPlannedTurnDuration(state *metadata.State) time.Duration {
 	switch {
 	case !canTakeTurns(state):
 		return 0
 	case failpoint.ForwardsEveryQuery:
 		return minTurnDuration
 	}
-	return max(c.turnPlanner.getDuration(), spreadTurnDuration)
+	return c.turnPlanner.getDuration()
+}
+
+// getClientTurnDuration returns 0 only for a cluster that is too small for turns. They cost a client nothing, they
+// spread its queries over all leaders, and they let a sudden load form batches before any turn is planned.
+func (c *Coordinator) getClientTurnDuration(state *metadata.State) time.Duration {
+	if !canTakeTurns(state) {
+		return 0
+	}
+	return max(c.getPlannedTurnDuration(state), minTurnDuration)
 }
 
 // CountIndexQueries returns how many searches, queries and counts this node has coordinated.

@@ -14,5 +14,5 @@ and key reads to other nodes. If all leaders send that header, as when a shard i
 **Cost.** When a shard is really unavailable, a node's first forwarded queries take 500 ms longer. Nodes of 0.6.0 do not set `fails_early`, and keep the bug until they are upgraded.
 The Go client still gets partial results from such a coordinator until its probes have failed, which takes about 2 s. `status` has no warning for the broken links.
 
-**Tests.** `TestCoordinatorThatCannotReachAShardFailsNoForwardedQuery` in `internal/coordinator`, and `TestQueriesSpreadOverTheUsableLeadersWithoutBatches` in `client`.
+**Tests.** `TestCoordinatorThatCannotReachAShardFailsNoForwardedQuery` in `internal/coordinator`, and `TestQueriesSpreadOverTheUsableLeaders` in `client`.
 The tester's script had no `UNAVAILABLE` and no `missing_ranges` in three runs, with 0 to 6 `OVERLOADED` among 96,000 to 128,000 results.
