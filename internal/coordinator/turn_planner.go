@@ -22,6 +22,9 @@ const (
 	minBatchSize = 6
 	// Turns grow from highProcessorUse on, and shrink below lowProcessorUse.
 	highProcessorUse, lowProcessorUse = 0.85, 0.7
+	// Each batch costs the average node about cpuTimePerBatch for its messages, barriers and wake-ups.
+	// Longer batches relieve the processors only while that is minBatchOverhead of the node's CPU time.
+	cpuTimePerBatch, minBatchOverhead = 500 * time.Microsecond, 0.05
 	// A turn shrinks once it has been needless for minHoldTime, in which the clients have learned of the last change.
 	// If it has to grow again within relapseWindow, it next stays holdTimeFactor times as long.
 	minHoldTime, maxHoldTime, relapseWindow = 2 * time.Second, 512 * time.Second, 10 * time.Second
@@ -40,20 +43,24 @@ type clusterLoad struct {
 	queueDelay time.Duration
 	// queryRate is the index queries per second of all nodes.
 	queryRate float64
+	// usedCores is the CPU time per second of the median node's process.
+	usedCores float64
 }
 
 func computeClusterLoad(shards []routing.Shard, reports nodeReports) (load clusterLoad) {
 	var delays []time.Duration
+	var usedCores []float64
 	for _, report := range reports {
 		if own := report.GetLoad(); own != nil {
 			delays = append(delays, time.Duration(own.QueueDelayUs)*time.Microsecond)
+			usedCores = append(usedCores, float64(own.UsedCores))
 			load.queryRate += float64(own.QueryRate)
 		}
 	}
 	if len(delays) == 0 {
 		return load
 	}
-	load.queueDelay = computeUpperMedian(delays)
+	load.queueDelay, load.usedCores = computeUpperMedian(delays), computeUpperMedian(usedCores)
 	load.queryRate *= float64(len(reports)) / float64(len(delays)) // Nodes of release 0.6.0 report no load.
 	for _, shard := range shards {
 		var uses []float64
@@ -79,6 +86,11 @@ func computeUpperMedian[T cmp.Ordered](values []T) (median T) {
 func (l clusterLoad) isBatchFull(duration, current time.Duration) bool {
 	batchSize := l.queryRate * duration.Seconds()
 	return batchSize >= minBatchSize || duration <= current && batchSize >= minBatchSize/2
+}
+
+// hasBatchOverhead reports whether turns longer than duration would save CPU time that matters.
+func (l clusterLoad) hasBatchOverhead(duration time.Duration) bool {
+	return float64(cpuTimePerBatch)/float64(computeBatchDuration(duration)) >= minBatchOverhead*l.usedCores
 }
 
 // turnPlanner chooses the shortest turn with which processors and network keep up. A batch makes its queries wait
@@ -124,8 +136,8 @@ func (p *turnPlanner) update(now time.Time, load clusterLoad) (isChanged bool) {
 	if shorter <= p.failedDuration && load.queryRate >= p.failedRate*2/3 {
 		holdTime = max(holdTime, p.holdTime)
 	}
-	isOverloaded := load.processorUse >= highProcessorUse || load.queueDelay >= longer
-	isBusy := load.processorUse >= lowProcessorUse || load.queueDelay >= p.duration/2
+	isOverloaded := load.processorUse >= highProcessorUse && load.hasBatchOverhead(p.duration) || load.queueDelay >= longer
+	isBusy := load.processorUse >= lowProcessorUse && load.hasBatchOverhead(shorter) || load.queueDelay >= p.duration/2
 	previous := p.duration
 	switch {
 	case longer > p.duration && load.isBatchFull(longer, 0) && (isOverloaded || longer == minTurnDuration):

@@ -36,15 +36,17 @@ func TestTurnsFollowTheLoad(t *testing.T) {
 		load     clusterLoad
 		expected []int64
 	}{
-		{"spare processors", clusterLoad{0.8, 2 * time.Millisecond, 1500}, []int64{0, 0, 0}},
-		{"few queries", clusterLoad{1, time.Second, 400}, []int64{0, 0, 0}},
-		{"many queries", clusterLoad{0.8, 5 * time.Millisecond, 20_000}, []int64{3, 3, 3}},
-		{"saturated processors", clusterLoad{0.9, 0, 5000}, []int64{6, 12, 12}},
-		{"busy processors", clusterLoad{0.75, 0, 5000}, []int64{12, 12, 12}},
-		{"relief", clusterLoad{0.5, 0, 5000}, []int64{12, 6, 6, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3}},
-		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000}, []int64{6, 6, 6}},
-		{"lone caller", clusterLoad{1, 0, 100}, []int64{6, 0, 0}},
-		{"short turns would be nearly empty", clusterLoad{1, 0, 600}, []int64{12, 12}},
+		{"spare processors", clusterLoad{0.8, 2 * time.Millisecond, 1500, 0}, []int64{0, 0, 0}},
+		{"few queries", clusterLoad{1, time.Second, 400, 0}, []int64{0, 0, 0}},
+		{"many queries", clusterLoad{0.8, 5 * time.Millisecond, 20_000, 0}, []int64{3, 3, 3}},
+		{"saturated processors", clusterLoad{0.9, 0, 5000, 0}, []int64{6, 12, 12}},
+		{"busy processors", clusterLoad{0.75, 0, 5000, 0}, []int64{12, 12, 12}},
+		{"large nodes", clusterLoad{0.9, 0, 5000, 4}, []int64{12, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6}},
+		{"small nodes", clusterLoad{0.9, 0, 5000, 1}, []int64{12}},
+		{"relief", clusterLoad{0.5, 0, 5000, 0}, []int64{12, 6, 6, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3}},
+		{"queues in the network", clusterLoad{0.3, 7 * time.Millisecond, 5000, 0}, []int64{6, 6, 6}},
+		{"lone caller", clusterLoad{1, 0, 100, 0}, []int64{6, 0, 0}},
+		{"short turns would be nearly empty", clusterLoad{1, 0, 600, 0}, []int64{12, 12}},
 	} {
 		turnsMs := simulation.runFor(len(test.expected), func(time.Duration) clusterLoad { return test.load })
 		require.Equal(t, test.expected, turnsMs, test.name)
@@ -55,9 +57,9 @@ func TestTurnThatRemovesItsCauseSeldomShrinks(t *testing.T) {
 	simulation, queryRate := plannerSimulation{now: time.Now()}, 20_000.0
 	getLoad := func(turn time.Duration) clusterLoad {
 		if turn <= minTurnDuration && queryRate > 10_000 {
-			return clusterLoad{0.5, 50 * time.Millisecond, queryRate}
+			return clusterLoad{0.5, 50 * time.Millisecond, queryRate, 0}
 		}
-		return clusterLoad{0.3, 0, queryRate}
+		return clusterLoad{0.3, 0, queryRate, 0}
 	}
 	simulation.runFor(300, getLoad)
 	secondsByTurn := map[int64]int{}
@@ -85,7 +87,7 @@ func TestClusterLoadIsThatOfTheBusiestShard(t *testing.T) {
 		reports[transport.NodeID(i+1)] = &peerpb.NodeReport{Load: load}
 	}
 	shards := []routing.Shard{{Voters: []transport.NodeID{1, 2, 3}}, {Voters: []transport.NodeID{4, 5, 7}}, {}}
-	require.Equal(t, clusterLoad{0.5, time.Millisecond, 360}, computeClusterLoad(shards[:1], reports))
+	require.Equal(t, clusterLoad{0.5, time.Millisecond, 360, 0}, computeClusterLoad(shards[:1], reports))
 	require.InDelta(t, 0.875, computeClusterLoad(shards, reports).processorUse, 0, "one of its voters is down")
 	require.Zero(t, computeClusterLoad(shards, nil))
 }

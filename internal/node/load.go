@@ -36,7 +36,8 @@ type loadMeter struct {
 func (m *loadMeter) addSample(sample loadSample, processorCount int) *peerpb.NodeLoad {
 	previous, elapsed := m.previous, sample.time.Sub(m.previous.time)
 	m.previous = sample
-	use := float64(sample.cpuTime-previous.cpuTime) / float64(elapsed) / float64(processorCount)
+	usedCores := float64(sample.cpuTime-previous.cpuTime) / float64(elapsed)
+	use := usedCores / float64(processorCount)
 	if total := sample.processorTotal - previous.processorTotal; total > 0 {
 		use = max(use, 1-float64(sample.processorsIdle-previous.processorsIdle)/float64(total))
 	}
@@ -46,7 +47,7 @@ func (m *loadMeter) addSample(sample loadSample, processorCount int) *peerpb.Nod
 	queueDelay := min(sample.roundTrip-m.shortestRoundTrip, loadInterval)
 	m.shortestRoundTrip += queueDelay / roundTripDriftDivisor
 	return &peerpb.NodeLoad{
-		ProcessorUse: float32(use), QueueDelayUs: uint32(queueDelay.Microseconds()),
+		ProcessorUse: float32(use), UsedCores: float32(usedCores), QueueDelayUs: uint32(queueDelay.Microseconds()),
 		QueryRate: float32(float64(sample.queryCount-previous.queryCount) / elapsed.Seconds()),
 	}
 }

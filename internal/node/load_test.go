@@ -15,6 +15,7 @@ func TestLoadCountsOtherProgramsAndOnlyTemporaryDelays(t *testing.T) {
 		sample.processorTotal, sample.processorsIdle = sample.processorTotal+8*time.Second, sample.processorsIdle+idleTime
 		load := meter.addSample(sample, 4)
 		require.EqualValues(t, 70, load.QueryRate)
+		require.InDelta(t, cpuTime.Seconds(), load.UsedCores, 0)
 		return load.ProcessorUse, load.QueueDelayUs
 	}
 	use, delayUs := advance(4*time.Second, 4*time.Second)
