@@ -21,6 +21,7 @@ A candidate's text score is exact for the text that its index has, so a result i
 
 That fails where an empty result says nothing about the text: a vector search may be empty because the matches lack embeddings,
 and a fusion is full without any text match. Those first search for one validated match. So does a `$text` beside a `text`.
+A fusion [now uses its own text ranking](attached-records.md#pages-and-hybrid-searches) instead.
 
 A request with a count or facets is strong as a whole. The count waits for the index anyway, and with bounded hits `auto` could
 choose `any` while the count sees a record that has all terms.

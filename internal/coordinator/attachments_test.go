@@ -112,3 +112,15 @@ func TestAttachedCountIsTheLeastThatFewNodesExceed(t *testing.T) {
 	require.Equal(t, 14, computeAttachedCount(14, 1))
 	require.Zero(t, computeAttachedCount(0, 0.5))
 }
+
+func TestScansOfALongBatchHaveAttachedRecords(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		f.loadListings(200)
+		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 0.95, QueryRate: 1000}, f.Coordinator)
+		require.Equal(t, listIDs(0, 2), f.listNearestIDs(2))
+		require.Positive(t, f.countBatchedCalls())
+		require.Empty(t, takeCalls[*peerpb.ReadRequest](f))
+	})
+}
