@@ -60,6 +60,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Adding and dropping embeddings online](named-embeddings.md)
 - [One owner each for the builder's time, the index's memory and a write's cost](builder-scheduler.md)
 - [Write throughput of one node](write-throughput.md)
+- [Combining the calls of concurrent writes](combined-writes.md)
 - [Linking with code prefixes](prefix-links.md)
 - [Neighbor hints](neighbor-hints.md)
 - [Graph repair and slot reuse](graph-repair.md)

@@ -75,7 +75,7 @@ These drivers sent only 80 batches a second each, so the limit of 32 ms allowed 
 
 ## What remains
 
-- Every shard gets an equal share of each batch, so the slowest copyset sets the rate. On the machines of the earlier run, that alone caps the ratio at 72% and 57%.
+- Every shard gets an equal share of each batch, so the slowest copyset sets the rate. On the machines of the earlier run, ten times the slowest small cluster was only 72% and 57% of their sum.
 - At the job's rate on 60 machines, a batch took 88 ms at the median and 220 ms at p99. A key read took 17 and 70 ms, and the bare messages of a search 44 to 52 and 114 to 210.
   A batch waits for the slowest of 60 leaders, whose hosts withheld up to half of their time. The proposer's own waits are at most 8 ms of that, and I left them.
 - A leader applies only what its own disk has, so one slow sync among 60 delays the batch although both followers have it. Changing that would break the rule that an apply waits for its log write.
@@ -86,7 +86,7 @@ The earlier runs had requests of up to 14 s in their first 20 s. The samples of 
 
 | cause | evidence | change |
 |---|---|---|
-| The driver's heap doubled | Its model of 57,000,000 listings takes 1.4 GB, so the first 20 s touched as much new memory. The drivers spent 1.4 to 2.0 cores in the kernel then, and 0.8 to 1.3 later at three times the write rate. | `bench` lets garbage reach only 256 MiB. In the next run they spent 0.8 to 1.3 cores from the start. |
+| The driver's heap doubled | Its model of 57,000,000 listings takes 1.4 GB, so the first 20 s touched as much new memory. The drivers mostly spent 1.2 to 2.0 cores in the kernel then, and 0.8 to 1.3 later at three times the write rate. | `bench` lets garbage reach only 256 MiB. In the next run they spent 0.8 to 1.3 cores from the start. That is one run, with other changes too. |
 | The measured client had no routes | By reading: it made its first call when the measurement began, so the first requests went to three nodes. In a closed loop those were all batches in flight. | `bench` makes one read before its phases, as an application has before its peak. This was not measured by itself. |
 | Slow machines are found only under load | In that next run, writes still took up to 4.6 s in the first 5 s, while leaderships left the slow machines, and 0.1 to 0.2 s from the tenth second on. | None here. |
 

@@ -569,7 +569,9 @@
 - [H444: a node that joined after the copies broke a rollback of the whole cluster](H444-later-node-breaks-rollback.md)
 - [H448: five seconds of read errors made all nodes set intact data aside](H448-read-errors-retire-all-nodes.md)
 - [H452: the machine of a replaced node took its name back](H452-replaced-machine-takes-name-back.md)
+- [H465: one unavailable shard delayed a Go client's writes to the others](H465-unavailable-shard-delays-go-writes.md)
 - [H467: with one slow disk, the failure of a leader split the vote](H467-slow-disk-splits-the-vote.md)
+- [H470: with slow syncs on a majority, the Go client's hedges caused an overload](H470-slow-syncs-refuse-go-writes.md)
 - [H535: a full `--run-dir` put nodes into a restart loop](H535-full-run-directory-stops-nodes.md)
 - [H601: one node with a slow disk starved the change feed at healthy nodes](H601-slow-replica-starves-the-feed.md)
 - [H602: a hung read of a certificate file stopped all TLS handshakes](H602-hung-certificate-read-stops-handshakes.md)
