@@ -87,6 +87,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Vector codes and kernels](vector-kernels.md)
 - [Shorter codes at 768 dimensions](short-codes.md)
 - [4-bit codes against immutable anchors](anchored-codes.md)
+- [A conversion that yields to a burst](conversion-pace.md)
 - [Searches among nearly equal embeddings](near-copies.md)
 - [Codes for embeddings with unequal dimensions](extended-codes.md)
 - [Interleaving searches](interleaving.md)
@@ -96,6 +97,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [The slow log, traces, and the resident size of the executable](tracing.md)
 - [Terms, scores and the expansion of a query](text-analysis.md)
 - [Words in the text index, and version 2 of the analyzers](words-in-the-text-index.md)
+- [Text beside the graph's inserts](text-beside-the-graph.md)
 - [The text index](text-index.md)
 - [The size of the text index in another order](text-index-size.md)
 - [Reads and checkpoints of a changing text index](text-concurrency.md)

@@ -38,7 +38,7 @@ One slot in 32 proposes the mean of six random walks as a new anchor. It must di
 ## The conversion
 
 The slots below a boundary have 4-bit codes. A step converts 512 slots from their int8 codes, raises the boundary, releases the int8 pages below it, and encodes those rows in the cells again.
-It needs no free memory and no base read, and runs between checkpoints, which may hold both formats. Each write pays for two slots.
+It needs no free memory and no base read, and runs between checkpoints, which may hold both formats. Each write paid for two slots, until [that made a node refuse a burst](conversion-pace.md).
 A node with 118,000 records was ready and converted within 4 s of its start. The version gate keeps int8 until the cluster is finalized.
 
 **When.** d7bdb36a converted at 4,096 embeddings. That cost nodes with spare memory 7% to 30% of their time in the graph, for nothing.

@@ -56,7 +56,7 @@ The two runs differ in size and machine, so 16% against 19% shows no gain.
 
 For the first 30 s the node took all 18,000 changes a second, at a sampled lag of 26 to 60 ms. The first refusal, within the next 5 s, was `index_lag`.
 From 40 s into the burst to its end, the progress lines had 9,700 to 14,500 changes a second at a lag of 160 to 420 ms. So a burst of 30 s would have hidden the miss.
-What changes at that point is open: the run has no profile, and its busy cores were not recorded by period.
+The cause was later found to be [the conversion to 4-bit codes](conversion-pace.md).
 
 The load made 21,600 creates a second at 257 µs each. The run took 739 µs per change with its reads and wrote 6,600 bytes per change, and peak RSS was 6.3 GiB.
 

@@ -531,6 +531,7 @@
 - [R521: one stalled S3 request failed a backup](R521-stalled-s3-request.md)
 - [R531: 0.5.0 called an intact backup corrupt](R531-old-restore-calls-backup-corrupt.md)
 - [R537: on a full disk, the repeat of an applied write was refused](R537-full-disk-refuses-a-retry.md)
+- [R550: the conversion to 4-bit codes made a node refuse a burst](R550-conversion-refuses-a-burst.md)
 - [R633: the first example of the guide to embeddings sometimes found nothing](R633-embeddings-example-returns-nothing.md)
 - [U18: more effort cannot recover a row that its 1-bit bound has excluded](U18-effort-cannot-widen-bounds.md)
 - [U69: the retries of a job's steps started up to 1,024 goroutines at once](U69-retry-timers-start-goroutines.md)
