@@ -138,6 +138,8 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Keeping a batch together](batch-steps.md)
 - [Forwarding queries to the batching coordinator](query-forwarding.md)
 - [One message per node and step of a batch](batch-messages.md)
+- [Turns that follow the load](turns-by-load.md)
+- [TCP acknowledgments of Raft frames](raft-acks.md)
 - [Runs on 60 and 200 machines](large-runs.md)
 - [60 and 200 nodes as processes of one machine](many-processes.md)
 - [The whole job on 60 machines](sixty-machines.md)

@@ -10,6 +10,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -58,7 +59,6 @@ func TestQueriesWaitOnlyAsLongAsTheLoadRequires(t *testing.T) {
 			{"lone caller", 1, 20, 1, 3000, 0},
 			{"sudden load", 0.5, 0, 20, 3000, time.Millisecond},
 			{"saturated nodes", 0.95, 1000, 20, 12_000, maxBatchDuration},
-			{"full batch", 0.95, 1000, maxQueriesPerBatch, 12_000, 0},
 			{"spare processors", 0.5, 1000, 1, 3000, time.Millisecond},
 			{"few queries", 0.5, 20, 2, 3000, 0},
 		} {
@@ -71,6 +71,22 @@ func TestQueriesWaitOnlyAsLongAsTheLoadRequires(t *testing.T) {
 			require.Equal(t, test.expectedWait, time.Since(start), test.name)
 		}
 		require.Nil(t, f.turns.getBatchSchedule(time.Now()), "nothing is forwarded")
+	})
+}
+
+func TestSuccessorOfAFullBatchKeepsItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batcher queryBatcher
+		getCover := func() []routing.Assignment { return nil }
+		first := batcher.joinBatch(maxTurnDuration, getCover)
+		for range maxQueriesPerBatch {
+			require.Same(t, first, batcher.joinBatch(maxTurnDuration, getCover))
+			first.Join(t.Context())
+		}
+		time.Sleep(time.Millisecond)
+		second := batcher.joinBatch(maxTurnDuration, getCover)
+		require.NotSame(t, first, second)
+		require.Equal(t, first.GetEnd(), second.GetEnd())
 	})
 }
 
