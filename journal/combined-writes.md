@@ -28,6 +28,8 @@ A node of release 0.4.0 ignores unknown fields, and would apply the parts withou
 Releases 0.5.0 and 0.6.0 refuse the field. After any final failure of a whole call, each part is sent again alone, and its queue stops combining for 10 s.
 A call states the earliest start and the earliest log deadline of its parts, so the bounds on a write's age hold for each.
 
+With one node of this release and two of 0.6.0, the new node got 833 calls and each other one 7,585, of which it refused 2. Every id was read back.
+
 A leader used to propose an entry after the first command of a call. It now admits all of them first.
 
 ## Measurements
@@ -70,7 +72,8 @@ The builds alternated: ad30df81, and the same with the client's combining and en
 | | after | 128, 153, 157 | 91, 123, 129 | 71%, 80%, 82% | 290, 217, 220 | 38, 26, 25 |
 
 `marketplace` on 60 nodes gained 4 to 11%, and its drivers need a third less. `churn` on 60 gained nothing certain: its ratio rose mostly because the small clusters were 7 to 15% slower in all three pairs.
-Their calls have 167 changes and are never combined, so I have no explanation for that. Both builds refused a fifth to a third of `churn` on 60 nodes.
+Their calls have 167 changes and are never combined, and one cluster of six on four cores did not show it: 96 to 106 µs after, and 101 to 118 before, in three runs each.
+Both builds refused a fifth to a third of `churn` on 60 nodes.
 These drivers sent only 80 batches a second each, so the limit of 32 ms allowed three parts in a call. A driver of the real cluster sends 150 to 330.
 
 ## What remains
