@@ -9,7 +9,7 @@ The coarse codes that a beam did reach have bounds of 0. They filled most of it,
 
 **Fix.** A search in such a group scans the cells a second time, for the rows whose error exceeds 0.4 times the residuals of the nearest cells. It visits only the cells that have one,
 and widens their bounds by that error. A cell's largest error is computed by the first search that needs it, and forgotten when its rows change. Nothing is stored, so existing indexes gain too.
-A beam of which a quarter is coarse hands the search over to the cells.
+A beam of which over an eighth is coarse hands the search over to the cells.
 
 | option | result |
 |---|---|
@@ -17,6 +17,8 @@ A beam of which a quarter is coarse hands the search over to the cells.
 | A list of coarse slots for each group, as [int8 codes have for each center](K21-codes-before-their-center.md) | Not built. A group has thousands of anchors, and inserts keep adding coarse codes, so each list would need its own invalidation. |
 | Encode the coarse rows again from the base store | Not built. It needs the same detection, and the rows are missed until the builder has done it. |
 | The second scan alone | It left 11 of the 300 unfound with a common offset. **Wrong guess:** that those were coarse too. Their errors were ordinary, and the beam had missed them. |
+| Count a slot of the beam as coarse if its bound is within the dense radius | At a noise of 0.05, coarse bounds lie beyond it, and the planner took them for distinct neighbors. The best record was missed in 67 of 1,200 searches for a member, early or late. Comparing the errors instead leaves none. |
+| Give the findings of a scan of cells upper bounds | **Wrong guess** at the cause of those 67, which the graph had answered. It changed none, and measured up to twice the codes. |
 
 **Test.** `TestShortCodesFindTheFirstMembersOfALargeGroup`. The lowest recall of `TestShortCodesAfterDrift` stays 0.987.
 

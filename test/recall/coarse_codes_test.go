@@ -31,6 +31,7 @@ func TestShortCodesFindTheFirstMembersOfALargeGroup(t *testing.T) {
 		{name: "common offset", metric: vector.L2, offset: 2},
 		{name: "noise 0.1", metric: vector.Cosine, noise: 0.1},
 		{name: "noise 0.02", metric: vector.L2, noise: 0.02},
+		{name: "noise 0.05", metric: vector.Cosine, noise: 0.05},
 	} {
 		t.Run(set.name, func(t *testing.T) {
 			t.Parallel()
