@@ -58,3 +58,15 @@ The client's preference for quick coordinators came after these runs, and was no
 - Only sending both calls at once gives that gain, here 28%, for 45% more CPU time. It was an uncommitted patch of ten lines. On the day of this work the 60 machines were 85% busy, so it would have been off.
 - The higher power of the latency was better in its one run, which is within the noise. The square stays.
 - A share of all calls is no bound for one copyset. [The weakest one got all the hedges](saturated-copyset.md).
+
+## With all changes of that day
+
+These runs include the changes to turns, barriers, attached records and slow nodes, whose shares they cannot separate. They had 18 nodes that lost 12% of their time, and three pairs of 8 s from the start of the load.
+
+| one node is | search p50; p99, ms | sorted query p99 | key read p99 | the floor's p50; p99 |
+|---|---|---|---|---|
+| stopped for 73% of the time | 17; 41, 38, 36 | 40, 39, 41 | 28, 26, 25 | 19-20; 59, 60, 83 |
+| killed | 16-17; 35, 36, 40 | 33, 35, 42 | 26, 28, 26 | 18; 39, 47, 41 |
+
+Without other stalls, `SIGSTOP` of one zone refused no read, before or after. In the 4 s around it, search p99 was 552 ms before (one run), and 48 and 43 ms after. Key read p99 was 447 ms, and 14 and 17 ms.
+A few reads still took 1.1 s. Their hedge probably went to another silent endpoint, which the client leaves only after 1 s.
