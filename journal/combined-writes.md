@@ -72,7 +72,7 @@ The builds alternated: ad30df81, and the same with the client's combining and en
 | | after | 128, 153, 157 | 91, 123, 129 | 71%, 80%, 82% | 290, 217, 220 | 38, 26, 25 |
 
 `marketplace` on 60 nodes gained 4 to 11%, and its drivers need a third less. `churn` on 60 gained nothing certain: its ratio rose mostly because the small clusters were 7 to 15% slower in all three pairs.
-Their calls have 167 changes and are never combined, and one cluster of six on four cores did not show it: 96 to 106 µs after, and 101 to 118 before, in three runs each.
+Their calls have 167 changes and are never combined, and one cluster of six on 12 idle cores did not show it: 94,000 to 103,000 a second after, and 93,000 to 96,000 before, in three runs each.
 Both builds refused a fifth to a third of `churn` on 60 nodes.
 These drivers sent only 80 batches a second each, so the limit of 32 ms allowed three parts in a call. A driver of the real cluster sends 150 to 330.
 
