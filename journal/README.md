@@ -18,6 +18,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [One cluster version, and only adjacent releases together](version-gate.md)
 - [Peers that are slow, cut off or half connected](peer-faults.md)
 - [Slow nodes](slow-nodes.md)
+- [Measuring slowness by time](slowness-by-time.md)
 - [The first milliseconds after a leader crashes](crash-failover.md)
 
 ## Lost and damaged data
@@ -118,6 +119,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Limiting writes for a replica that is behind](catch-up-limit.md)
 - [One owner for overload decisions](overload.md)
 - [Limiting writes by the delay of reads](read-delay.md)
+- [Which refusals a minority may cause](minority-limits.md)
 - [Purge jobs](purge-jobs.md)
 - [Request memory at the HTTP and gRPC servers](request-memory.md)
 - [Large requests on a full node](memory-overshoot.md)

@@ -125,3 +125,7 @@ A replica that had built its index got only 5 s for its backlog, and held writes
 
 The threshold of 15% is deleted: every replica above the floor of 5% gains. Below it, "a lagging replica always gains" contradicts
 "a slow minority never blocks writes", and the second wins.
+
+## Removal
+
+The limit was [deleted](minority-limits.md#the-read-delay-limit) in b50599a8, once barriers no longer waited for the apply of other keys.

@@ -228,6 +228,13 @@ func TestMachineThatIsSlowAfterAPauseLimitsNothing(t *testing.T) {
 	}
 }
 
+func TestSlowMachineLimitsNoOverloadAfterAPause(t *testing.T) {
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.pause(150_000, 4*time.Second)
+	s.replicas[2].rate, s.replicas[2].isSlowMachine = 27_000, true
+	require.Greater(t, s.offer(150_000, 30*time.Second, false), 95_000.0)
+}
+
 func TestMinorityDelaysNoWriteThatTheMajorityCanTake(t *testing.T) {
 	for _, rate := range []float64{10_000, 40_000, 70_000} {
 		s := newSimulation(100_000, 100_000, rate)

@@ -571,6 +571,9 @@
 - [H448: five seconds of read errors made all nodes set intact data aside](H448-read-errors-retire-all-nodes.md)
 - [H452: the machine of a replaced node took its name back](H452-replaced-machine-takes-name-back.md)
 - [H465: one unavailable shard delayed a Go client's writes to the others](H465-unavailable-shard-delays-go-writes.md)
+- [H463: after a power loss, one slow node kept its peers from serving](H463-slow-node-blocks-confirmation.md)
+- [H469: a slow machine limited writes if its slowness began with a pause](H469-slow-machine-throttles-writes.md)
+- [R464: a node that stalled in bursts was never found slow](R464-stalling-node-keeps-leaderships.md)
 - [H467: with one slow disk, the failure of a leader split the vote](H467-slow-disk-splits-the-vote.md)
 - [H470: with slow syncs on a majority, the Go client's hedges caused an overload](H470-slow-syncs-refuse-go-writes.md)
 - [H535: a full `--run-dir` put nodes into a restart loop](H535-full-run-directory-stops-nodes.md)
