@@ -179,6 +179,15 @@ func TestTwoSlowNodesFindTheFastOne(t *testing.T) {
 	}
 }
 
+func TestNodeThatWasSlowInItsCatchUpRecoversAtTheUsualLoad(t *testing.T) {
+	c := newStallingCluster()
+	c.machines[0].stalls, c.load = newRandomStalls(1, 0.73, 50*millisecond), 20e6
+	c.runFor(time.Minute)
+	c.machines[0].stalls, c.load = nil, 1e6
+	c.runFor(time.Minute)
+	require.Equal(t, NotSlow, c.getCause(0))
+}
+
 func TestIdlenessProvesNoRecovery(t *testing.T) {
 	c := newStallingCluster()
 	first := &c.machines[0]

@@ -75,7 +75,7 @@ type verdict struct {
 
 	// healthyTime counts toward recoveryTime.
 	healthyTime, recoveryTime time.Duration
-	// retention is how long the verdict outlasts a load below minLoadShare of slowLoad.
+	// retention is how long the verdict lasts without load. slowLoad is the mean load of the slow samples.
 	retention time.Duration
 	slowLoad  float64
 }
@@ -109,14 +109,11 @@ func (v *verdict) addSample(s sample) bool {
 func (v *verdict) updateRecovery(s sample) {
 	gain := min(1-2*s.relativeExcess, 1) * float64(s.duration)
 	v.healthyTime = min(max(v.healthyTime+time.Duration(max(gain, -float64(minRecoveryTime))), 0), v.recoveryTime)
-	switch {
-	case s.relativeExcess > 1:
+	if s.relativeExcess > 1 {
 		v.retention = min(v.retention+retentionFactor*s.duration, maxRetention)
 		v.slowLoad += (s.load - v.slowLoad) * float64(s.duration) / float64(longHorizon)
-	case !v.isCurrent() && s.load+idleLoad >= minLoadShare*v.slowLoad:
-		v.retention = max(v.retention-maxRetention/minRecoveryTime*s.duration, 0)
-	default:
-		v.retention = max(v.retention-s.duration, 0)
+	} else {
+		v.retention = max(v.retention-time.Duration(v.computeRetentionRate(s.load)*float64(s.duration)), 0)
 	}
 	if v.healthyTime == v.recoveryTime && v.retention == 0 {
 		*v = verdict{recoveryTime: v.recoveryTime}
@@ -125,3 +122,13 @@ func (v *verdict) updateRecovery(s sample) {
 
 // isCurrent reports whether the node has been slow in its latest samples, and not only earlier.
 func (v *verdict) isCurrent() bool { return v.isSlow && v.healthyTime < maxCurrentTime }
+
+// computeRetentionRate returns how much faster than time a healthy sample at load ends the retention. A lower load counts
+// in proportion, because the entries of a catch-up can make slowLoad many times the cluster's load.
+func (v *verdict) computeRetentionRate(load float64) float64 {
+	if v.isCurrent() {
+		return 1
+	}
+	share := min((load+idleLoad)/max(minLoadShare*v.slowLoad, 1), 1)
+	return max(share*float64(maxRetention/minRecoveryTime), 1)
+}
