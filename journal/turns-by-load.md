@@ -57,6 +57,7 @@ Cells are the range of three alternating runs of 5 s. The new build includes tha
 | the nodes' CPU seconds | 24-28 | 33-36 |
 
 At this rate only a tenth of the calls were batched, which costs a third more CPU time and slows the floor too. Three round trips take about 8 ms there.
+At a quarter of the rate, search p50 fell from 14.7-15.7 to 11.5-12.3 ms beside a floor of 11.6-12.4, and key reads from 9.9-10.4 to 6.8-7.5 ms. The CPU seconds were 16-18 and 16-20.
 With the first design alone and stalls of 8% on each node, one pair of runs at 400 searches a second had a search p50 of 32.2 and 23.0 ms, and a floor of 16.5 and 17.7 ms.
 
 ## Saturated nodes
