@@ -52,6 +52,10 @@ With 30 nodes, of which four in seven lost 12%, two lost 30% in bursts of 8 ms, 
 So early hedges take 0 to 30% off p99 and almost nothing off p50, for 7 to 29% more CPU time at these low rates. A share above 15% gained nothing that exceeds the noise, so that is the maximum.
 The client's preference for quick coordinators came after these runs, and was not measured by itself.
 
+Nine nodes and their driver also saturated 4 cores with 2,000 searches a second. The nodes took 14.5 to 15.4 CPU seconds before and 14.4 to 15.4 after, in three pairs, but the full cores bound that figure.
+Search p50 rose from 25-31 ms to 29-59 ms, with a share of 5%. On one cluster, shares of 5% and 0.5% then alternated, and gave 109 and 70, 77 and 40, and 27 and 16 ms.
+So even a few hedges lengthen a saturated queue, and the minimum is 1%. That value was not measured itself. On three nodes, equal runs had medians of 4 to 47 ms, which hid any difference.
+
 ## Wrong guesses, and what was not kept
 
 - I expected a hedge at the median to give most of the floor's gain at p50. It cannot while a stall is about as long as a round trip: the hedge returns when the stalled node would have.

@@ -11,7 +11,7 @@ import (
 const (
 	// The share of calls that may be hedged falls from maxHedgeShare to minHedgeShare
 	// as the use of the processors rises from idleProcessorUse to saturatedProcessorUse.
-	minHedgeShare, maxHedgeShare            = 0.05, 0.15
+	minHedgeShare, maxHedgeShare            = 0.01, 0.15
 	idleProcessorUse, saturatedProcessorUse = 0.5, 0.95
 
 	// A node is congested by the part of its latency that exceeds normalLatencyFactor times

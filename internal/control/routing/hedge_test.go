@@ -145,7 +145,7 @@ func TestSilentZoneCostsOneEarlyHedgeForEachNode(t *testing.T) {
 }
 
 func TestHedgesFallAwayAsTheProcessorsFill(t *testing.T) {
-	const scanCount = 3000
+	const scanCount = 6000
 	for use, expectedShare := range map[float64]float64{0.2: maxHedgeShare, 0.95: minHedgeShare} {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
