@@ -55,6 +55,12 @@ In the next table the slowness is new, and begins with the load. Each row is one
 | Stopped for 400 ms of every second | 2.6 s | 395, 11 | 15, 14 |
 | 50 ms more each way on its inbound connections | 0.9 s | 216, 12 | 16, 16 |
 | 150 kB/s on those connections | 0.7 s | 1,773, 11 | 15, 14 |
+| Stopped for 1 s of every 2 | 5.2 s | 978, 12 | 34, 16 |
+| 100 ms more for each sync | 0.8 s | 470, 12 | 15, 16 |
+| 2 ms more for each read of a file | 6.4 s | 30, 12 | 20, 16 |
+| The metadata leader, stopped for 73% in bursts of 50 ms | 0.7 s | 139, 13 | 13, 14 |
+
+The last four rows have the mix `marketplace`, and `strace` delayed the system calls.
 
 Two nodes of one copyset were stopped for 65% of the time, in bursts of 150 ms, in two alternating runs. Every write needs one of them:
 
