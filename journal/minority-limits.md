@@ -47,7 +47,8 @@ The last row is the price: until the load falls, two replicas answer the queries
 
 ## The read delay limit
 
-[That limit](read-delay.md) protected searches whose barriers waited for apply. A barrier now waits only for the entries with its keys.
+[That limit](read-delay.md) protected searches whose barriers waited for apply. A search's barrier now waits only for the entries with its keys.
+Sorted queries and counts still wait for all earlier entries, and their latency in an overload of writes was not compared.
 On 60 machines it refused writes at copysets that scans had saturated, and their reads failed all the same. Its floor relied on the drain rate, which is measured in wall time,
 and so falls when scans take the processors.
 
