@@ -119,7 +119,7 @@ func (x *Index) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err
 		if hasWorked, err = x.fillCells(); hasWorked || err != nil {
 			return hasWorked, err
 		}
-		return x.convertCodes(x.getConversionStep())
+		return x.convertCodes(conversionSlotsPerStep)
 	case component.ReleaseDropped:
 		return x.releaseKeptCodes(), nil
 	case component.RefreshCache:
@@ -132,7 +132,7 @@ func (x *Index) RunTask(task component.Task, isUrgent bool) (hasWorked bool, err
 	case component.CompactEntries:
 		if x.isConverting() {
 			// A slot cannot be copied to one of the other format.
-			return x.convertCodes(x.getConversionStep())
+			return x.convertCodes(conversionSlotsPerStep)
 		} else if isUrgent {
 			return x.compactSlots()
 		}
