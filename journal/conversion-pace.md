@@ -1,6 +1,6 @@
 # A conversion that yields to a burst
 
-Hardware: 32-vCPU AMD EPYC virtual machines (family 26). *Busy* figures are from one that other programs kept at a load average of 15 to 70.
+Hardware: 32-vCPU AMD EPYC virtual machines. *Busy* figures are from one of family 26 that other programs kept at a load average of 15 to 70.
 `GODEBUG=cpu.avx512f=off` selects the AVX2 kernels. All data has 768 dimensions.
 
 ## Problem
@@ -49,7 +49,7 @@ The second row remains for that case, and for a node that restarts during a conv
 
 | converting one slot | CPU µs at shares of 0.01 to 0.1, and of 0.5 to 0.9 |
 |---|---|
-| 0.6.0 | 25, 23 |
+| with the scan, as in 0.6.0 | 25, 23 |
 | A breadth-first search of up to 96 rows finds converted slots, whose anchors are the candidates. Only if it finds fewer than three are all anchors scanned. | 14, 22 |
 | **A row's 1-bit code is replaced within its cell.** Choosing the cell again counted as a removal, so every cell was also rebuilt. | 12, 10 |
 
@@ -65,7 +65,7 @@ The scan grows with the anchors, so the search gains more on a larger index. A f
 | **Spare time, and a schedule that follows the memory** | Chosen. |
 | Ten slots for each added record, so that a load ends the conversion before it loses the int8 codes | Not built. It would save about 9% of a load to the capacity, but a burst of creates would pay 100 µs more for each (computed). |
 
-Each turn of the builder converts 128 slots for each worker, so a heavier load, whose turns are longer, converts less. Under a backlog that is limited to a quarter of the time.
+Each turn of the builder converts 512 slots, so a heavier load, whose turns are longer, converts less. Under a backlog that is limited to a quarter of the time.
 The share that is due rises from 0 to 1 as the budget fills from 60% to 75%. Only while the conversion is behind that does a write with an embedding or a text pay, for up to four slots.
 
 A closed-loop load with text into a node of 1 GiB began its conversion at 50% of the budget, released the int8 codes at a share of about 0.4, and ended at 75%.
@@ -73,7 +73,32 @@ The reported capacity never fell, the node took 873,399 of its 886,020 records b
 
 ## Result
 
-RESULT
+Each run restarted a node of 4,500,000 records with text, at a limit that `churn` made half full within seconds. It then got 18,000 changes a second for 120 s, with the searches and the eviction of `scripts/full-node`.
+The machine was an otherwise idle one of family 25, with AVX2. Two nodes of 12 cores ran on it at the same time, on one disk, and each had 4 cores for its driver. The new build is 6623cc35.
+
+| build | refused | write p99, ms | highest lag, ms | search p50, p99, ms | CPU µs per change | converted in the burst | lowest recall@10 of 30 queries a class | peak RSS |
+|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 51.7% | 532 | 740 | 6.6, 40 | 1,109 | a third | 0.997 | 6.2 GiB |
+| new, beside it | 0 | 35 | 152 | 5.7, 31 | 539 | 63% | 0.980 | 8.1 GiB |
+| 0.6.0 | 57.1% | 547 | 731 | 8.4, 96 | 1,233 | 30% | 0.952 | 6.2 GiB |
+| new, beside it | 0 | 360 | 244 | 8.8, 202, and 2% refused | 546 | 46% | 0.990 | 8.2 GiB |
+| new, without a conversion, and alone on the machine | 0 | 19 | 47 | 2.3, 9.7 | 445 | | 0.983 | 6.2 GiB |
+
+The new build ended each conversion within 30 s after the burst. A third run of it failed to start, by a mistake in the script, so the last row had no neighbor and is not a fair baseline.
+R550's script refused nothing at 40,000 changes a second in three runs, each of which covered a whole conversion of 1,000,000 records.
+
+With 2,000,000 records, a whole conversion fits in 42 s of the burst. These runs shared 12 cores with their driver (busy), and were not alternated.
+
+| slots in a step | refused | search p50, p99, ms |
+|---|---|---|
+| no conversion | 0.02% | 1.5, 6.3 |
+| **512** | 0.13%, 0.05% | 2.6, 10.4 and 2.6, 10.7 |
+| 128 for each of 9 workers, as in the table above | 0.73% | 2.7, 21.5 |
+
+The step is therefore 512 again, which was not run at the full size. **The target of a search p99 within twice that without a conversion is not shown there.** A search's median doubles during a conversion, also on 4 cores.
+We did not separate the causes: the workers' use of the processors, the lock that each step takes three times, and the further records that a search reads for 4-bit codes.
+
+The mean error of a code is 0.6% higher than with a scan of all anchors, on both clustered and hard data, and the recall matrix of converted indexes passes.
 
 ## Disk use
 

@@ -23,7 +23,10 @@ but a text of only new terms is serial under the dictionary's lock, and would th
 The third fault stays. [Metering postings as bytes](text-on-nodes.md#the-window-of-text-work) is what keeps the densest texts within the lag bound, and windows four times as large did not stop the refusals.
 A leader could charge an upper bound on the postings instead, from a count of the words. That was not built.
 
-LOAD
+| closed-loop load of 768 dimensions with text, on 12 cores, one run each | creates a second | CPU µs per create |
+|---|---|---|
+| 700,000 records: before, after | 23,400, 36,500 | 187, 177 |
+| 4,500,000 records on an idle machine of family 25, at the same time: 0.6.0, after | 18,600, 29,800 | 276, 275 |
 
 ## CPU time
 
@@ -53,6 +56,15 @@ These are ms of each second in a closed-loop load of 600,000 x 768 with text on 
 | Finding the rows, and computing the spare slots | 35 |
 | Checkpoints and merges between batches | 35 |
 
-The read of the next batch took 8 ms, and began 3.5 ms before the end. It now begins with the last quarter of the batch.
+The read of the next batch took 8 ms, and began 3.5 ms before the end.
+
+These loads of 3,000,000 x 64 without text ran at the same time on 8 cores each of the idle machine, three times, with the cores rotated.
+
+| variant | creates a second | verdict |
+|---|---|---|
+| as it is | 60,700, 67,000, 65,500 | |
+| The read begins with the last quarter of the batch (6623cc35). | 59,000, 66,000, 64,600 | Removed. It was not timed at 768 dimensions. |
+| That, with 8 workers instead of 6, and chunks of a quarter of the remaining writes | 64,900, 71,400, 68,200 | Not adopted. It gains 4% to 7%, and its cost to [the latency of searches](tail-latency.md) was not measured. |
+
 Each chunk still ends with a wait for its slowest worker, which is long on a virtual machine whose processors are descheduled. One loop over the whole batch,
 whose finished prefix the row writer follows, would remove that. It was not built: hinted inserts, the choice of anchors and the length of prefixes all rely on the chunks' ends.

@@ -12,4 +12,4 @@
 **Test.** `TestWritesWaitForAConversionOnlyIfMemoryIsShort`, `TestLoadWithoutSpareTimeConvertsBeforeItsMemoryIsFull`, `TestKeptInt8CodesServeLinksUntilTheirRelease`,
 `TestLinkDistancesBetweenFormatsMatchThoseOfInt8Codes` and `TestSlotFindsAnchorsBeyondItsNeighbors`.
 
-**Cost.** A converting index uses up to 80% of its budget, where it used about 50%. A node that restarts during a conversion still links at half of its usual speed until the end.
+**Cost.** A converting index uses up to 80% of its budget, where it used about 50%. Searches are still slower during it. A node that restarts during a conversion still links at half of its usual speed until the end.
