@@ -90,3 +90,7 @@ With the turns that they chose themselves, 3 to 6 ms, searches took 78 ms at p50
 
 I then forced them to use no batches, and the same collapse began within seconds. Retries raised the rate of coordinated queries from 5,000 to 13,800 a second, and 55% were served.
 Turns of 3 and of 12 ms did not end it. **A wrong guess:** that these machines had CPU time to spare, so that batches could go.
+
+## Against 0.6.0, alternately on 30 machines
+
+Do the changes gain on real machines, over the floor and beside a very slow machine, and what do they cost when the nodes are saturated?
