@@ -683,3 +683,4 @@
 - [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)
 - [H460: one unavailable shard made the Go client refuse reads of the others](H460-unavailable-shard-starves-go-reads.md)
 - [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
+- [W851: a purge that had started was reported as not started](W851-started-purge-reported-as-not-started.md)

@@ -147,12 +147,18 @@ func (m *Manager) CreateJob(ctx context.Context, request JobRequest) (uint64, er
 	}
 	// An attempt may have added its job to a state that another attempt then replaced.
 	for _, job := range slices.Backward(state.Purges) {
-		if job.RequestID == metadata.GetRequestID(ctx) {
+		// A node of release 0.6.0 may have dropped the job's RequestID before this node learned of its own update.
+		isProposed := job.RequestID == 0 && job.ID == created.ID && job.FilterJSON == created.FilterJSON &&
+			job.IsUpdate == created.IsUpdate
+		if isProposed || job.RequestID == metadata.GetRequestID(ctx) {
 			if job.ID == created.ID {
 				m.logCreation(&job)
 			}
 			return job.ID, nil
 		}
+	}
+	if created.ID != 0 {
+		return 0, apierror.New(apierror.OutcomeUnknown, "the job has started, but the cluster no longer knows its ID")
 	}
 	return 0, apierror.New(apierror.NotFound,
 		"the idempotency key has already started this job, and the cluster no longer knows its ID; no job was started now")
