@@ -91,11 +91,11 @@ With 2,000,000 records, a whole conversion fits in 42 s of the burst. These runs
 
 | slots in a step | refused | search p50, p99, ms |
 |---|---|---|
-| no conversion | 0.02% | 1.5, 6.3 |
-| **512** | 0.13%, 0.05% | 2.6, 10.4 and 2.6, 10.7 |
+| no conversion | 0.02%, 1.13% | 1.5, 6.3 and 11, 193 |
+| **512** | 0.13%, 0.05%, 0.21% | 2.6, 10.4 and 2.6, 10.7 and 10, 108 |
 | 128 for each of 9 workers, as in the table above | 0.73% | 2.7, 21.5 |
 
-The step is therefore 512 again, which was not run at the full size. **The target of a search p99 within twice that without a conversion is not shown there.** A search's median doubles during a conversion, also on 4 cores.
+The last run of each of the first two rows was one disturbed pair, in which the conversion reached only 0.69. So the evidence is weak, but the step is 512 again, which was not run at the full size. **The target of a search p99 within twice that without a conversion is not shown there.** A search's median doubles during a conversion, also on 4 cores.
 We did not separate the causes: the workers' use of the processors, the lock that each step takes three times, and the further records that a search reads for 4-bit codes.
 
 The mean error of a code is 0.6% higher than with a scan of all anchors, on both clustered and hard data, and the recall matrix of converted indexes passes.
