@@ -25,7 +25,8 @@ func (s *fakeStore) applyParts(
 	response, operations := &lagboundv1.WriteResponse{}, request.Operations
 	for _, part := range request.Parts {
 		alone := &lagboundv1.WriteRequest{IdempotencyKey: part.IdempotencyKey, Operations: operations[:part.OperationCount]}
-		response.Results, operations = append(response.Results, s.applyWrite(alone, refuse).Results...), operations[part.OperationCount:]
+		response.Results = append(response.Results, s.applyWrite(alone, refuse).Results...)
+		operations = operations[part.OperationCount:]
 	}
 	return response
 }

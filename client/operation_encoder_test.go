@@ -33,7 +33,8 @@ func TestOperationEncoderAgreesWithTheLibrary(t *testing.T) {
 	for _, boundary := range []int{1 << 7, 1 << 14} {
 		for length := boundary - 20; length <= boundary; length++ {
 			text := strings.Repeat("x", length)
-			operations = append(operations, &lagboundv1.Operation{Payload: text}, &lagboundv1.Operation{Fields: Fields{"a": Keyword(text)}})
+			operations = append(operations,
+				&lagboundv1.Operation{Payload: text}, &lagboundv1.Operation{Fields: Fields{"a": Keyword(text)}})
 		}
 	}
 	require.Equal(t, 14, unknownOperation.ProtoReflect().Descriptor().Fields().Len(), "isPlain must exclude a new member")

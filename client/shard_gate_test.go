@@ -51,7 +51,8 @@ func TestStalledShardLeavesTheConnectionToOtherShards(t *testing.T) {
 	const maxHeldCount = maxUnansweredCount + stalledAttemptCount
 	for i, id := range ids[true] {
 		startWrite(newPut(id, "payload"))
-		require.Eventually(t, func() bool { return heldCount.Load() > int64(min(i, maxHeldCount-1)) }, time.Minute, 100*time.Microsecond)
+		hasArrived := func() bool { return heldCount.Load() > int64(min(i, maxHeldCount-1)) }
+		require.Eventually(t, hasArrived, time.Minute, 100*time.Microsecond)
 	}
 	require.NoError(t, GetFirstError(writeOperations(t, client, newPut(ids[false][0], "payload"))))
 	require.EqualValues(t, maxHeldCount, heldCount.Load())

@@ -41,6 +41,7 @@ func TestReadsAvoidAnEndpointWithALateReadAlsoWithoutHedges(t *testing.T) {
 	store := newFakeStore()
 	proxy := startProxy(t, (&fakeNode{store: store}).start(t).address)
 	client := newTestClient(t, Config{DisableRetries: true}, proxy.address, (&fakeNode{store: store}).start(t).address)
+	client.router.isRefreshing.Store(true) // A refresh could take the first endpoint of the rotation before the Get.
 	proxy.isPaused.Store(true)
 	go client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"}) //nolint:errcheck // It waits for the paused endpoint.
 	paused := client.pool.configured[0]
@@ -87,7 +88,9 @@ func TestReadsOfAStalledShardWaitInTheClient(t *testing.T) {
 		}
 	}}).start(t)
 	stalledHash, otherHash := record.NewKey("stalled").Hash(), record.NewKey("other").Hash()
-	store.routes = []*lagboundv1.Route{{GrpcAddress: node.address}, {FirstHash: max(stalledHash, otherHash), GrpcAddress: node.address}}
+	store.routes = []*lagboundv1.Route{
+		{GrpcAddress: node.address}, {FirstHash: max(stalledHash, otherHash), GrpcAddress: node.address},
+	}
 	client := newTestClient(t, Config{}, node.address)
 	stalled := &lagboundv1.GetRequest{Id: "stalled"}
 	require.Eventually(t, func() bool { return client.findReadGate(stalled) != nil }, time.Minute, time.Millisecond)
@@ -100,9 +103,7 @@ func TestReadsOfAStalledShardWaitInTheClient(t *testing.T) {
 			assert.Equal(t, NotFound, GetCode(err))
 		})
 		hasArrived := func() bool { return node.callCount.Load() >= min(i+1, maxUnansweredCount+stalledAttemptCount) }
-		for !hasArrived() {
-			time.Sleep(time.Millisecond)
-		}
+		require.Eventually(t, hasArrived, time.Minute, time.Millisecond)
 	}
 	_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: "other"})
 	require.Equal(t, NotFound, GetCode(err))

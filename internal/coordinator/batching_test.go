@@ -74,6 +74,39 @@ func TestQueriesWaitOnlyAsLongAsTheLoadRequires(t *testing.T) {
 	})
 }
 
+func TestSmallClusterBatchesNothingAtAnyLoad(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 12)
+		f.loadListings(100)
+		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 1, QueryRate: 1000}, f.Coordinator)
+		routes, err := f.GetRoutes(t.Context(), &lagboundv1.GetRoutesRequest{})
+		require.NoError(t, err)
+		require.Zero(t, routes.GetQueryTurnUs())
+		start := time.Now()
+		f.searchConcurrently(20, func() (*lagboundv1.SearchResponse, error) {
+			return f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: origin})
+		}, listIDs(0, 10))
+		require.Zero(t, time.Since(start))
+		require.Zero(t, f.countBatchedCalls())
+	})
+}
+
+func TestTypicalLatencyIgnoresAMinorityOfExpensiveQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batcher queryBatcher
+		for _, latencyMs := range []time.Duration{3, 12, 7, 4, 1000, 3, 24} {
+			for range 100 {
+				batcher.recordLatency(time.Now().Add(-time.Minute))
+				for range 4 {
+					batcher.recordLatency(time.Now().Add(-latencyMs * time.Millisecond))
+				}
+			}
+			require.InEpsilon(t, latencyMs*time.Millisecond, batcher.getTypicalLatency(), 0.1)
+		}
+	})
+}
+
 func TestSuccessorOfAFullBatchKeepsItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batcher queryBatcher

@@ -129,6 +129,23 @@ func TestForwardedQueriesHaveEqualResponses(t *testing.T) {
 	})
 }
 
+func TestOnlyABusyClusterForwards(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		follower, state := f.startCoordinator(forwardingTarget), f.metadata.state.Load()
+		for _, queryRate := range []float32{1000, 20} {
+			f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 0.5, QueryRate: queryRate}, follower)
+			hasForwarded := false
+			for range 100 {
+				time.Sleep(time.Millisecond)
+				hasForwarded = hasForwarded || follower.findForwardingTarget(state) != 0
+			}
+			require.Equal(t, queryRate == 1000, hasForwarded, "queryRate %v", queryRate)
+		}
+	})
+}
+
 func TestTurnOfAnUnhealthyNodeGoesToTheNext(t *testing.T) {
 	runForwardingTest(t, func(t *testing.T, f *fixture, _ Service) {
 		const slowNode = transport.NodeID(5)

@@ -110,7 +110,9 @@ func TestLatenessIsTheMeanWait(t *testing.T) {
 }
 
 func TestNodeThatStallsInBurstsIsSlowUntilTheyEnd(t *testing.T) {
-	for _, cycle := range [][2]time.Duration{{146, 54}, {400, 600}, {450, 350}, {900, 1100}, {1460, 540}, {3000, 1100}, {1000, 5000}} {
+	for _, cycle := range [][2]time.Duration{
+		{146, 54}, {400, 600}, {450, 350}, {900, 1100}, {1460, 540}, {3000, 1100}, {1000, 5000},
+	} {
 		stalled, running := cycle[0]*millisecond, cycle[1]*millisecond
 		t.Run(fmt.Sprintf("%s of %s", stalled, stalled+running), func(t *testing.T) {
 			c := newStallingCluster()

@@ -36,7 +36,8 @@ func TestHybridScanProposesARowThatIsEditedTwice(t *testing.T) {
 		changes := make([]index.Change, rowCount)
 		price++
 		for i := range changes {
-			changes[i] = index.Change{Key: record.NewKey(fmt.Sprint(i)), Fields: record.Fields{}.Append(priceField.ID, record.NewInt64(price))}
+			fields := record.Fields{}.Append(priceField.ID, record.NewInt64(price))
+			changes[i] = index.Change{Key: record.NewKey(fmt.Sprint(i)), Fields: fields}
 		}
 		require.NoError(t, x.Apply(changes))
 	}
@@ -57,7 +58,9 @@ func TestHybridScanProposesARowThatIsEditedTwice(t *testing.T) {
 			},
 			searchText: func(context.Context, textcomponent.SearchRequest) ([]textcomponent.Hit, error) { return nil, nil },
 			index:      x, text: &peerpb.TextRanking{Limit: 1},
-			search: index.SearchRequest{Scope: index.Scope{Ranges: []record.Range{record.FullRange}}, Embedding: []float32{0, 0}, Limit: 1},
+			search: index.SearchRequest{
+				Scope: index.Scope{Ranges: []record.Range{record.FullRange}}, Embedding: []float32{0, 0}, Limit: 1,
+			},
 		}
 		_, err := check.scanVectors(t.Context())
 		return bytes.Contains(check.keys, editedKey[:]), err
