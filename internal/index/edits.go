@@ -17,7 +17,8 @@ type Edits struct {
 	Keys []record.Key
 	// End follows the last of the edits.
 	End EditPosition
-	// IsComplete is false if the start is a position of another index, or the log has lost the edits that follow it. Keys is then empty.
+	// IsComplete is false if the start is a position of another index, or the log has lost the edits that follow it.
+	// Keys is then empty.
 	IsComplete bool
 }
 

@@ -10,7 +10,7 @@ import (
 
 const barrierRetryTicks = 3
 
-// barrier is one ReadIndex request and the calls that share it.
+// barrier is one RequestReadIndex and the calls that share it.
 type barrier struct {
 	id          uint64
 	waiterCount int
