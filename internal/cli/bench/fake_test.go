@@ -236,6 +236,6 @@ func (f *fakeCluster) Status(context.Context, *lagboundv1.StatusRequest) (*lagbo
 	return &lagboundv1.StatusResponse{
 		RecordCount: uint64(len(f.records)), Nodes: []*lagboundv1.NodeStatus{node}, LagBoundMs: 100,
 		TombstoneCount: f.tombstoneCount,
-		Schema: &lagboundv1.Schema{Dimensions: 8, Metric: "cosine", Fields: record.DefaultFieldTypes},
+		Schema:         &lagboundv1.Schema{Dimensions: 8, Metric: "cosine", Fields: record.DefaultFieldTypes},
 	}, nil
 }
