@@ -62,8 +62,8 @@ type Config struct {
 	// HedgeReads keeps the hedging of reads on despite DisableRetries.
 	HedgeReads bool
 	// DisableRouting sends requests only to Endpoints, never directly to other
-	// nodes. Use it when the nodes are behind a proxy. The client still calls
-	// GetRoutes for the ranges of the shards, and works if that fails.
+	// nodes. Use it when the nodes are behind a proxy. A Batcher, or a client that
+	// has made many calls, still calls GetRoutes for the ranges of the shards, and works if that fails.
 	DisableRouting bool
 	// DisableChangeMarks makes ReadChanges return the node's response without adding marks of unread parts.
 	DisableChangeMarks bool

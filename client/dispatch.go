@@ -35,7 +35,7 @@ type (
 // succeeded or finally failed.
 func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*idGroup) {
 	var leaders sync.WaitGroup
-	table := w.client.router.getShards(routeTTL)
+	table := w.getTable(routeTTL)
 	if w.retrySlots != nil {
 		var shards sync.WaitGroup
 		defer shards.Wait()
@@ -72,6 +72,14 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 		}
 	}
 	leaders.Wait()
+}
+
+// getTable returns the routes. retrySlots needs the shards' ranges from the first call on.
+func (w *writeCall) getTable(maxAge time.Duration) routeTable {
+	if w.retrySlots != nil {
+		return w.client.router.getShards(maxAge)
+	}
+	return w.client.router.getGates(maxAge)
 }
 
 // divertBlockedGroups queues the groups of each shard that has no free retry slot as if they had been refused,
@@ -215,7 +223,7 @@ func (w *writeCall) sendBatch(
 			return nil
 		}
 		if groups, failure = w.removeFinished(groups); failure != nil && failure.Code != Overloaded {
-			table := w.client.router.getShards(minRouteAge) // The leader may have changed, so this refreshes the routes.
+			table := w.getTable(minRouteAge) // The leader may have changed, so this refreshes the routes.
 			for _, group := range groups {
 				w.findRoute(table, group)
 			}

@@ -12,7 +12,7 @@ import (
 func (c *Client) findReadGate(request any) *shardGate {
 	switch request := request.(type) {
 	case *lagboundv1.GetRequest:
-		return c.router.getShards(getRefreshInterval(c.router.getClock())).findRoute(request.GetId()).readGate
+		return c.router.getGates(getRefreshInterval(c.router.getClock())).findRoute(request.GetId()).readGate
 	case interface{ GetAllowPartial() bool }:
 		if !request.GetAllowPartial() {
 			return c.queryGate

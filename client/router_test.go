@@ -88,3 +88,18 @@ func TestDivertedQueryGoesToTheCoordinatorOfAnEarlierTurn(t *testing.T) {
 	require.Same(t, table[4].leader, client.findOtherCoordinator(table[5].leader))
 	require.Same(t, table[5].leader, client.findOtherCoordinator(table[2].leader), "a hedge in a later turn")
 }
+
+func TestFirstCallsWithoutRoutingFetchNoRoutes(t *testing.T) {
+	node := (&fakeNode{store: newFakeStore()}).start(t)
+	node.store.routes = []*lagboundv1.Route{{GrpcAddress: node.address}}
+	client := newTestClient(t, Config{DisableRouting: true}, node.address)
+	request := &lagboundv1.GetRequest{Id: "a"}
+	for range ungatedCallCount / 2 {
+		require.NoError(t, GetFirstError(writeOperations(t, client, newPut("b", "payload"))))
+		_, err := client.Get(t.Context(), request)
+		require.Equal(t, NotFound, GetCode(err))
+	}
+	require.False(t, client.router.isRefreshing.Load())
+	require.Zero(t, client.router.lastRefresh.Load())
+	require.Eventually(t, func() bool { return client.findReadGate(request) != nil }, time.Minute, time.Millisecond)
+}

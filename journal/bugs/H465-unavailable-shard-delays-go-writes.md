@@ -12,6 +12,6 @@ The first answer releases all of them, so a backlog drains as fast as before. A 
 
 A fixed number of slots for retries, as in the `Batcher`, was rejected: it lets 3 s of first attempts through, and would drain a backlog 16 at a time.
 
-**Cost.** A client with `DisableRouting` now asks its endpoints for the shards' ranges. After a pause, a burst of over 80 writes to one shard waits for the first answer.
+**Cost.** A client with `DisableRouting` now asks its endpoints for the shards' ranges, from its 17th write or key read on, so a single command does not. After a pause, a burst of over 80 writes to one shard waits for the first answer.
 
 **Tests.** `TestStalledShardLeavesTheConnectionToOtherShards` and `TestRequestIsDividedAtAStalledShard`. In the script, the other shards' writes had a p90 of 3 to 5 ms, as in a second client.
