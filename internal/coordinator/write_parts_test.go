@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +66,29 @@ func TestInvalidParts(t *testing.T) {
 		_, err := parseParts(request)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestInvalidPartBarelyDelaysOthersWithoutMetadataGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		stale := &staleCluster{Cluster: f.cluster, isPartitioned: true}
+		stale.local.Store(f.cluster.GetState())
+		service := Service{New(Config{
+			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget,
+			Logger: slog.New(slog.DiscardHandler),
+		})}
+		defer service.Close()
+		invalid := newPut("m0", 0)
+		invalid.Fields = map[string]*lagboundv1.Value{"undeclared": newInt64(1)}
+
+		start := time.Now()
+		response, err := service.Write(t.Context(), &lagboundv1.WriteRequest{
+			Operations: []*lagboundv1.Operation{invalid, newPut("m1", 0)},
+			Parts:      []*lagboundv1.WritePart{{IdempotencyKey: "a", OperationCount: 1}, {IdempotencyKey: "b", OperationCount: 1}},
+		})
+		require.NoError(t, err)
+		require.Equal(t, []apierror.Code{apierror.Unavailable, noError}, listCodes(response.Results))
+		require.Less(t, time.Since(start), schemaRefreshTimeout/4)
+	})
 }

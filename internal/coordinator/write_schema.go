@@ -15,6 +15,10 @@ import (
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 )
 
+// partSchemaRefreshTimeout replaces schemaRefreshTimeout in a request with several parts, because all of them wait.
+// A part that needs longer gets Unavailable, and the Go client retries it alone.
+const partSchemaRefreshTimeout = 100 * time.Millisecond
+
 // setSchema describes to the leaders the schema that has encoded the operations.
 func (d *dispatcher) setSchema(schema *record.Schema) {
 	d.embeddingSerial, d.logicalTypes = schema.LastEmbeddingSerial, schema.GetLogicalTypeTable()
@@ -30,6 +34,11 @@ func (c *Coordinator) encodeWithCurrentSchema(
 	i := slices.IndexFunc(operations, func(encoded operation) bool { return encoded.err != nil && encoded.err.DependsOnSchema })
 	if i < 0 {
 		return operations
+	}
+	if len(d.parts) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, partSchemaRefreshTimeout)
+		defer cancel()
 	}
 	current, err := c.refreshSchema(ctx, operations[i].err)
 	if err != nil {

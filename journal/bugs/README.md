@@ -579,6 +579,7 @@
 - [H535: a full `--run-dir` put nodes into a restart loop](H535-full-run-directory-stops-nodes.md)
 - [H601: one node with a slow disk starved the change feed at healthy nodes](H601-slow-replica-starves-the-feed.md)
 - [H602: a hung read of a certificate file stopped all TLS handshakes](H602-hung-certificate-read-stops-handshakes.md)
+- [H820: without the metadata group, one invalid write delayed the others of its combined call](H820-invalid-part-delays-combined-call.md)
 - [L301: `import --mode replace` dropped an embedding if an id had two rows in a batch](L301-replace-import-erases-embedding.md)
 - [L440: a drill's damaged copy joined the original cluster](L440-damaged-copy-joins-original.md)
 - [L442: `status` advised `resume` for a node that had proof of its rollback](L442-resume-ignores-proof-of-rollback.md)
