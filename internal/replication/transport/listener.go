@@ -155,7 +155,7 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		defer context.AfterFunc(own.ctx, stream.Close)()
 	}
 	timeout.Stop()
-	stream.peer, stream.isOneWay = sender, !isCallStream
+	stream.peer = sender
 	if err := stream.Send(nil, nil); err != nil {
 		return err
 	}

@@ -32,8 +32,6 @@ const (
 	// behind a backlog. The receiver of a larger one waits at most frameBudgetTimeout for it.
 	maxUnchargedFrameBytes = 32 << 10
 	frameBudgetTimeout     = 50 * time.Millisecond
-	// delayAcksInterval is below the silence after which the kernel forgets socket.delayAcks.
-	delayAcksInterval = 30 * time.Millisecond
 )
 
 var errNoReply = errors.New("the address accepted the connection, and did not reply")
@@ -58,10 +56,6 @@ type Stream struct {
 	announcer *Transport
 	// announced is the last SchemaStamp that was sent. sendMutex guards it.
 	announced *SchemaStamp
-	// isOneWay says that no reply carries the TCP acknowledgments, so that each frame would cause a packet of its own.
-	// It and acksDelayedAt belong to the goroutine that receives.
-	isOneWay      bool
-	acksDelayedAt time.Time
 }
 
 // StreamHandler serves a Stream, which is closed when it returns or ctx ends.
@@ -159,10 +153,6 @@ func (s *Stream) readLength(limit int) (int, error) {
 		return 0, err
 	}
 	s.frames.recordFrame(s.peer)
-	if s.isOneWay && time.Since(s.acksDelayedAt) >= delayAcksInterval {
-		s.acksDelayedAt = time.Now()
-		s.socket.delayAcks()
-	}
 	size := int(binary.LittleEndian.Uint32(header))
 	if size > limit {
 		return 0, fmt.Errorf("a frame has %d bytes, expected at most %d", size, limit)
