@@ -77,6 +77,24 @@ With 64 callers, who leave cores idle, that design took 10 to 30% more CPU time 
 
 Commit fba65d62 sent a batch as soon as it had 32 queries. Saturated nodes then took up to 40% more CPU time than without a limit, and 17% more at the median of two pairs of runs. The limit is now 128, which fills a message.
 
+### Thirty nodes against release 0.6.0
+
+Thirty nodes with 60,000 x 64 on tmpfs and `GOMAXPROCS=4` shared 12 cores of an AMD EPYC VM with the driver, without a tunnel. Each run started a new cluster, and ran
+`lagbound bench --records 0 --duration 0 --concurrency 512 --search-only-duration 3s` after the same with `1s`. It reported no violation.
+Cells are the median and range of three alternating runs. The new build is 0e7d1a66 without c2210bae.
+
+| | 0.6.0 | new | change of the median |
+|---|---|---|---|
+| CPU µs per unfiltered search | 1,972 (1,815-2,133) | 2,161 (1,909-2,295) | +9.6% |
+| per search of the mix | 1,575 (1,460-1,661) | 1,748 (1,701-1,789) | +11.0% |
+| per sorted query | 1,363 (1,290-1,479) | 1,363 (1,348-1,414) | 0% |
+| searches of the mix a second | 4,914 (4,049-6,202) | 4,550 (3,751-4,962) | -7% |
+| sorted queries a second | 6,969 (5,621-7,139) | 4,464 (4,355-5,916) | -36% |
+| unserved requests in a phase | 2.2-9.4% | 4.7-14.6% | |
+
+**The mix misses the limit of 10% more CPU time**, by less than the runs' spread. The cause was not looked for, nor was that of the unserved requests.
+Tests and builds ran on the same cores, and the nodes got only 6 to 10 of them, so the rates say little. The measurement should be repeated on an idle machine.
+
 ## What remains
 
 - Batches that hold only what queued while the sender was busy were not built. A write to a socket returns before the tunnel has sent it, and a pair of nodes has under 100 calls a second without turns, so nothing would queue.
