@@ -94,3 +94,7 @@ Turns of 3 and of 12 ms did not end it. **A wrong guess:** that these machines h
 ## Against 0.6.0, alternately on 30 machines
 
 Do the changes gain on real machines, over the floor and beside a very slow machine, and what do they cost when the nodes are saturated?
+
+## Run 2: after the changes (ebfa5647)
+
+Does the whole job now count at full size, how far does the search rate go, and what is the write capacity per node on 60 machines against 6?
