@@ -95,6 +95,42 @@ Turns of 3 and of 12 ms did not end it. **A wrong guess:** that these machines h
 
 Do the changes gain on real machines, over the floor and beside a very slow machine, and what do they cost when the nodes are saturated?
 
+Thirty such machines ran a cluster of 0.6.0 and one of 3b46332a, each with 30,000,000 listings and its own `bench`, on four drivers. One cluster at a time got the load that a node has among 60, for 15 s.
+Every answer was checked, and there was no violation. Recall was not measured. Cells are p50 and p99 in ms, in the order of the runs.
+
+| steady load | 0.6.0 | 3b46332a |
+|---|---|---|
+| search | 34, 71; 44, 2,947; 44, 7,402 | 14, 33; 19, 1,998; 15, 75 |
+| the floor beside it | 12, 32; 20, 75; 17, 65 | 13, 45; 22, 66; 13, 33 |
+| search over the floor, at p50 | 2.9; 2.2; 2.6 | **1.04; 0.85; 1.20** |
+| the same at p99 | 2.2; 40; 114 | **0.74; 30; 2.3** |
+| sorted query | 38, 82; 55, 3,672; 55, 4,862 | 17, 42; 22, 1,974; 18, 79 |
+| sorted query over the floor, at p50 | 3.2; 2.7; 3.3 | **1.24; 1.01; 1.43** |
+| key read | 7.4, 28; 12, 2,947; 9.6, 6,808 | 5.1, 18; 6.2, 2,001; 6.0, 59 |
+| write | 22, 64; 45, 4,891; 41, 11,674 | 27, 119; 43, 2,568; 27, 104 |
+| CPU µs per change, with the reads | 814; 840; 801 | 978; 964; 947 |
+
+In three runs, all kinds of request stalled for seconds, and up to 10% were unserved. In the one that I examined, a driver lost 63% of its time to its host while the nodes were 60% idle.
+Only the first pair shows the tail of the product. **The lower latency costs 15% to 20% more CPU time at this load**, which the machines had to spare, and writes took longer.
+
+| other loads, one run each unless two are shown | 0.6.0 | 3b46332a | the floor's p50 |
+|---|---|---|---|
+| One node stopped for 73% of the time: search | 35, 80; 45, 151 | 18, 66; 35, 140 | 11, 23; 19, 39 |
+| its writes | 25, 93; 48, 186 | 33, 118; 84, 363 | |
+| That node stopped entirely: search | 70, 298 | 38, 117 | 44; 33 |
+| its writes | 224, 653 | 62, 136 | |
+| Three times the writes: search | 84, 1,233, and 2.6% unserved | 46, 128 | 44; 36 |
+| writes refused | 14.2% | 2.5% | |
+| Twice the searches and queries: search | 77, 337 | 50, 150 | 45; 38 |
+| writes refused | 14.3% | 0 | |
+| A zone goes silent: search | 109, 6,259, and 19.5% unserved | 47, 161 | 40; 26 |
+| writes refused | 10.1% | 0 | |
+| 208 closed-loop callers, three runs: searches of the mix a second | 5,549-5,845 | 10,019-12,354 | |
+| CPU ms for each | 5.0-5.2 | 5.8-6.7 | |
+
+The hosts grew busier during these runs, as the floor shows. So the rows of the slow and the stopped node cannot be compared with each other, and 0.6.0 did not show its tenfold tail here.
+Those callers did not saturate the nodes. A run with more failed, because my script gave the machines different start times.
+
 ## Run 2: after the changes (ebfa5647)
 
 Does the whole job now count at full size, how far does the search rate go, and what is the write capacity per node on 60 machines against 6?
