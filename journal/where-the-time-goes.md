@@ -95,7 +95,7 @@ Turns of 3 and of 12 ms did not end it. **A wrong guess:** that these machines h
 
 Do the changes gain on real machines, over the floor and beside a very slow machine, and what do they cost when the nodes are saturated?
 
-Thirty such machines ran a cluster of 0.6.0 and one of 3b46332a, each with 30,000,000 listings and its own `bench`, on four drivers. One cluster at a time got the load that a node has among 60, for 15 s.
+Thirty such machines ran a cluster of 0.6.0 and one of 3b46332a, each with 30,000,000 listings, or 3,000,000 on a node, and its own `bench`, on four drivers. One cluster at a time got the load that a node has among 60, for 15 s.
 Every answer was checked, and there was no violation. Recall was not measured. Cells are p50 and p99 in ms, in the order of the runs.
 
 | steady load | 0.6.0 | 3b46332a |
@@ -134,3 +134,77 @@ Those callers did not saturate the nodes. A run with more failed, because my scr
 ## Run 2: after the changes (ebfa5647)
 
 Does the whole job now count at full size, how far does the search rate go, and what is the write capacity per node on 60 machines against 6?
+
+These were 70 other machines of the same kind. They lost less to their hosts than those of run 1, 16% against 22% in the burst, and the page caches had no idle time before the run.
+So the two runs are no alternating comparison, as the one above is.
+
+### Phases
+
+| phase | limit, as in run 1 | half of the machines | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| load | about 65 s | 482 s | 596 s | 690 s | A slower machine, which lost 40% of its time |
+| repair of the lost machine | 80 s | | | 201 s | One spare does all of it. It was 63% idle. |
+| purge of 32,000,000 | 3 s, or 20 s at the measured cost | 275 s | 289 s | 299 s | Waiting for others: the seven jobs run one at a time, at the pace of the slowest shard. |
+| return of the zone | not counted | 27 s | 43 s | 65 s | A slower machine, which lost 49% of its time |
+
+The load gained nothing: a create took 323 µs of CPU time.
+
+### What the machines did
+
+| phase | node | node, in the kernel | tunnel and others | withheld by the host | idle, disk pending | idle | packets sent/s | disk reads/s |
+|---|---|---|---|---|---|---|---|---|
+| load, up to the 90% | 40, 48 | 5, 8 | 3, 5 | 11, 46 | 1, 1 | 40, 57 | 10,087, 19,768 | 62, 236 |
+| steady | 26, 50 | 8, 10 | 8, 12 | 19, 57 | 4, 27 | 36, 57 | 22,198, 37,059 | 3,121, 7,780 |
+| burst | 34, 50 | 8, 10 | 7, 10 | 16, 54 | 4, 41 | 30, 58 | 19,741, 29,801 | 2,379, 4,331 |
+| repair | 23, 46 | 6, 12 | 7, 9 | 17, 57 | 3, 25 | 44, 86 | 14,888, 78,750 | 1,133, 3,161 |
+| purge | 31, 47 | 7, 9 | 7, 10 | 16, 48 | 2, 11 | 37, 92 | 17,171, 58,821 | 1,111, 2,274 |
+| silent zone | 24, 50 | 5, 9 | 5, 9 | 10, 45 | 2, 14 | 54, 97 | 12,494, 28,197 | 662, 2,656 |
+| its return | 31, 48 | 7, 9 | 6, 9 | 16, 48 | 2, 8 | 37, 94 | 14,929, 26,747 | 1,020, 2,292 |
+
+### Requests
+
+| period | write | search | the floor | sorted query | key read | writes refused | reads unserved |
+|---|---|---|---|---|---|---|---|
+| steady, 24 s | 84, 589 | 50, 218 | 37, 110 | 76, 271 | 12, 55 | 0 | 0 |
+| burst, 36 s | 99, 672 | 77, 555 | 32, 78 | 121, 650 | 12, 52 | 0.083% | 10,637 |
+| burst with a lost machine, 36 s | 154, 633 | 87, 505 | 37, 105 | 152, 711 | 12, 75 | 0.176% | 10,965 |
+| repair, 96 s | 73, 281 | 73, 159 | 35, 83 | 103, 263 | 10, 49 | 0.001% | 1,303 |
+| purge, 105 s | 65, 259 | 52, 163 | 36, 111 | 78, 258 | 10, 41 | 0 | 0 |
+| with a crash, 36 s | 57, 192 | 55, 192 | 32, 74 | 87, 323 | 10, 41 | 0 | 0 |
+| with a slow machine, 30 s | 84, 351 | 67, 316 | 30, 72 | 126, 871 | 10, 50 | 0 | 0 |
+| with a silent zone, 54 s | 146, 2,400 | 77, 263 | 32, 78 | 117, 385 | 13, 69 | 0.173% | 0 |
+| with its return, 69 s | 97, 1,226 | 67, 259 | 44, 114 | 107, 388 | 13, 70 | 0 | 1,185 |
+| **all, 516 s** | 89, 1,095 | 64, **303** | | 97, 459 | 11, 56 | 0.057% | **24,090** |
+
+**It does not count**, for its search p99, and because 0.74% of the searches and 1.1% of the sorted queries were refused, nearly all in the burst. Nothing collapsed.
+There was no violation and no unresolved write, and the lag stayed under 4.4 s. Recall under load was at least 0.995 in each class.
+I stopped the drivers before the recall at rest and the read-back, to stay within the budget, and `verify` did not run.
+
+In the purge, an unfiltered search over HTTP took 77 ms at the median. Of that, 16 ms lay between client and node, 20 ms were the slowest node's scan (the median node's took 3.9), and 14 ms its slowest read of records.
+
+### Beyond the job
+
+| load, for 12 s after the run, beside the job's other requests | search p50, p99 | searches unserved | busy cores, of 480 |
+|---|---|---|---|
+| 5,000 searches a second | 57, 181 | 0 | 198 |
+| 10,000 | 194, 1,102 | 29% | 231 |
+
+No write was refused in either. So no rate has counted, and the limit of these machines is about 7,000 searches a second.
+With 364 closed-loop callers and no writes, a search of the mix took 24.1 ms of CPU time at 7,489 a second, and a sorted query 14.7 ms at 7,181. In run 1 they took 21.7 ms at 4,720, and 10.4 ms at 4,545.
+
+Before the load, the machines held 500,000 listings for each node, first as ten clusters of 6 and then as one of 60. For `marketplace`, the ten took 235,000 to 365,000 changes a second at 84-107 µs each, and 2,804,000 together.
+The one took 1,518,000 at 108 µs. **That is 54%, against a target of 80%**, and 65% of ten times the slowest. The CPU time per change is now nearly equal, so the rest is the wait for the slowest shard.
+The figure for `churn` is missing, because my script's timeout ended that phase.
+
+## What stands in the way
+
+| gap | the measurement that shows it | what would close it |
+|---|---|---|
+| Every request waits for the weakest copyset, which has an equal share of the keys. | At 10,000 searches a second, 29% were refused while the nodes used under half of the cores. The slowest scan takes five times the median one. | Shares that follow the machines' speeds, which changed within minutes here; or less CPU time per scan |
+| A scan costs about 1.2 ms at 20,000,000 rows, and a sorted one 0.7 ms, mostly outside the index. | 24.1 and 14.7 ms over 20 nodes. On 30 nodes of 3,000,000, search p50 is within 1.2x of the floor, and here it is 1.4 to 2.4x. | Fewer barrier packets, and fewer attached records that miss the page cache |
+| A sorted query passes its barrier before its scan, and waits for the whole apply queue. | Its p50 is 1.4 to 1.9 times a search's. | A barrier beside the scan, as searches have |
+| The machines' own floor | Its p99 was 70 to 115 ms in most windows, so the limit of 150 ms leaves the product 1.3 to 2 times the bare messages. The physical limit of 7 ms is a fifth of the floor's p50. | Dedicated cores |
+| The builder's chunks wait for their slowest worker. | In the load, the nodes were 40% idle while half of the writes were refused. | [One loop per batch](text-beside-the-graph.md) |
+| A purge job advances at the pace of its slowest shard, and jobs do not overlap. | 295 s, with every machine done within 24 s of the others | Jobs that overlap |
+
+Not tried on these machines: 768 dimensions, text and results pages, hot keys, near-duplicates, and real power losses. [hard-traffic.md](hard-traffic.md) has some of those as processes of one machine.
