@@ -218,6 +218,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Review of the changes to the fault tests](review-of-fault-tests.md)
 - [What the epochs, the record format and the components cost together](cost-of-restructuring.md)
 - [What the fixes after 0.6.0 cost together](cost-of-fixes-after-0.6.0.md)
+- [What the work on latency costs](cost-of-speed-after-0.6.0.md)
 - [Model review of the fault tests replaced after 0.5.0](review-of-replaced-tests.md)
 - [Model review of the tests changed with shared blobs, batch messages and 4-bit codes](review-of-changed-tests.md)
 - [Model review of the tests changed with quorum reads, turns by load and hedges](review-of-speed-tests.md)

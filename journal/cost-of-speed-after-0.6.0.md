@@ -1,0 +1,40 @@
+# What the work on latency costs
+
+d40c564e (0.6.0) and 3ccdfb73 ran alternately, three times each, on an idle 32-core AMD EPYC virtual machine. Each ran its own `bench`, and none had a violation.
+
+## The main job on three nodes
+
+The commands are those of [the earlier comparison](cost-of-fixes-after-0.6.0.md), with `--search-only-duration 4s`. All twelve runs counted. Cells have µs of CPU time, in the order of the runs.
+
+| | 0.6.0 | 3ccdfb73 | ratio of the medians |
+|---|---|---|---|
+| 64 dimensions: loaded listing | 195, 195, 195 | 187, 189, 185 | 0.96 |
+| change | 256, 266, 264 | 252, 249, 246 | 0.94 |
+| search of the mix | 756, 842, 801 | 773, 758, 785 | 0.97 |
+| field query | 648, 725, 693 | 664, 636, 677 | 0.96 |
+| 768 dimensions: loaded listing | 355, 358, 346 | 358, 347, 365 | 1.01 |
+| change | 381, 377, 361 | 361, 361, 375 | 0.96 |
+| search of the mix | 918, 953, 933 | 940, 966, 976 | 1.04 |
+| field query | 628, 672, 643 | 631, 631, 645 | 0.98 |
+
+Search p99 in the run fell from 7.8-9.2 ms to 6.2-6.7, and that of key reads from 6.6-7.0 to 4.5-5.0.
+
+## Thirty saturated nodes
+
+```sh
+GOMAXPROCS=4 lagbound bench --nodes 30 --memory-limit 512MiB --records 90000 --duration 0 \
+  --search-only-duration 3s --concurrency 512 --recall-queries 0 --read-back-fraction 0 --skip-verify
+```
+
+| | 0.6.0 | 3ccdfb73 | ratio of the medians |
+|---|---|---|---|
+| µs per unfiltered search, in the first 3 s of the load | 2,425, 2,467, 2,405 | 3,422, 3,406, 3,436 | **1.41** |
+| per search of the mix | 1,786, 1,858, 1,875 | 2,350, 2,386, 2,402 | **1.28** |
+| per sorted query | 1,510, 1,653, 1,489 | 1,807, 1,823, 1,844 | **1.21** |
+| searches of the mix a second | 11,546-12,189 | 9,652-9,668 | 0.83 |
+| requests unserved, over the three phases | 6-18% | 0-14% | |
+
+**The target of at most 10% more is missed.** [The same test](turns-by-load.md#thirty-nodes-against-release-060) on 12 busy cores, after 3 s of load, gave 10%, 11% and 0%.
+The first row includes the time in which the turns grow. I have not found the cause of the others.
+The first suspect is [attached records](attached-records.md): every node that scans now passes a barrier and reads records, also in the longest batches, and these small nodes spend little in their index.
+On [60 full machines](where-the-time-goes.md#beyond-the-job), a search of the mix took 11% more than before, and a sorted query 41% more, in single runs at higher rates.
