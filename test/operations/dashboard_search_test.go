@@ -51,7 +51,13 @@ func TestResultsPageHasSuggestionsFacetsPagesAndAProfile(t *testing.T) {
 	b.runActions(chromedp.SendKeys(chromedp.CSS("#text"), "wool co"))
 	// Suggestions wait for the term statistics.
 	waitUntil(t, func(collect *assert.CollectT) {
-		b.evaluate(t, "document.getElementById('text').oninput()")
+		// A response that is still outstanding would replace the button during the click.
+		b.evaluate(t, `new Promise((resolve) => {
+			const suggestions = document.getElementById('suggestions');
+			suggestions.replaceChildren('pending');
+			new MutationObserver(resolve).observe(suggestions, { childList: true });
+			document.getElementById('text').oninput();
+		})`)
 		require.Contains(collect, b.getText("#suggestions"), "wool coat")
 	})
 	b.clickAndWait("#suggestions button")
