@@ -12,3 +12,6 @@ last stream IDs 2^31-1, 3 and 2^31-1. Without the pause it had the first two. A 
 **Test.** `TestNoGoAwayFollowsTheFinalOneOfAGracefulStop` fails without the fix.
 
 **Cost.** None.
+
+**A remaining race.** That test failed once in CI. The server learns of its stop through a listener that a goroutine registers, and on a busy machine the stop
+preceded that goroutine. A delay of 50 ms in it failed every run. `NewServer` now waits for the registration (`TestStopDirectlyAfterTheRegistrationEndsTheContext`).

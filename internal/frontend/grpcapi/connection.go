@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
@@ -23,9 +24,20 @@ const prefaceBytes = 24 + 9
 type stopListener struct {
 	ctx    context.Context
 	cancel context.CancelFunc
+	// registered receives a value once the server has the listener, and so will close it when it stops.
+	registered chan<- struct{}
 }
 
+// registerStopListener returns once a stop of server is certain to call cancel, which ends ctx, before it sends a GOAWAY.
+func registerStopListener(ctx context.Context, cancel context.CancelFunc, server *grpc.Server) {
+	registered := make(chan struct{})
+	go func() { _ = server.Serve(stopListener{ctx, cancel, registered}) }() // Fails only if the server has stopped.
+	<-registered
+}
+
+// Accept is called once, since its error is not temporary.
 func (l stopListener) Accept() (net.Conn, error) {
+	l.registered <- struct{}{}
 	<-l.ctx.Done()
 	return nil, net.ErrClosed
 }

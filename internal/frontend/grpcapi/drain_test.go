@@ -215,3 +215,14 @@ func TestNoGoAwayFollowsTheFinalOneOfAGracefulStop(t *testing.T) {
 	_, totalCount := service.socket.countGoAwayFrames()
 	require.Zero(t, totalCount, "occurrences of goAwayFrame")
 }
+
+func TestStopDirectlyAfterTheRegistrationEndsTheContext(t *testing.T) {
+	t.Parallel()
+	for range 100 {
+		ctx, cancel := context.WithCancel(t.Context())
+		server := grpc.NewServer()
+		registerStopListener(ctx, cancel, server)
+		server.GracefulStop()
+		require.Error(t, ctx.Err())
+	}
+}

@@ -107,7 +107,7 @@ func NewServer(config Config) *grpc.Server {
 	grpcServer.RegisterService(s.wrapService(lagboundv1.Lagbound_ServiceDesc), config.Service)
 	grpcServer.RegisterService(s.wrapService(grpc_health_v1.Health_ServiceDesc), &healthServer{checkReady: config.CheckReady})
 	reflection.Register(grpcServer)
-	go func() { _ = grpcServer.Serve(stopListener{ctx, cancel}) }() // Fails only if the server has stopped.
+	registerStopListener(ctx, cancel, grpcServer)
 	return grpcServer
 }
 
