@@ -76,8 +76,21 @@ computed at the commit, and is blind to a later change in memory. Neither was bu
 A score depends on the frequencies of its terms in all records, and a write commits only the base record. So the score changes at some moment after the acknowledgment, which no client can observe.
 Two searches on either side of that moment differ in every system with asynchronous indexes, even at one node. The report's 43 cases compared searches at different nodes, and each rank was right for its node's statistics.
 
-What a system could add is an order: no old score after a new one, and current statistics for a `strong` search. **That is not impossible, and it was not built.** Each text search would have to confirm a
-version of the statistics with a majority, or count its terms at every node first, which adds a round trip. The manual promises neither, and the matches of typed terms never depend on the statistics.
+What a system could add is an order: no old score after a new one, and current statistics for a `strong` search. Both were built in the commit "Try ordered and current term statistics for text searches".
+Each text search first compared its node's digest with that of the node that builds the statistics, and a `strong` one also had that node count the terms again if any text had changed.
+
+Three 1 GiB nodes on a shared 32-core machine held WANDS's 43,000 listings and took about 400 creates a second. One client searched at random nodes, one request at a time, in three alternating pairs of runs.
+
+| | without | with |
+|---|---|---|
+| `bounded`, p50 and p99 | 1.9-2.1 and 3-4 ms | 2.6-3.1 and 42-54 ms |
+| `strong`, p50 | 2.3-2.8 ms | 52-61 ms |
+| slowest search while the building node is paused | 4-14 ms | 2.8-2.9 s |
+| returns to an earlier score, `bounded`, in 20 s | 38-49 | 0-2 |
+
+**It was removed.** One paused node stops every text search of the cluster, although the manual promises that matches never wait for the statistics. A count reads every shard's dictionary, so its cost grows with the
+catalog, and each `strong` search would cause one. The order also stayed incomplete, probably because a copy is abandoned when its source changes. A digest that a majority confirms would survive the pause,
+but each search would still wait for a copy of 2.3 MB after every build. The manual promises neither property, and the matches of typed terms never depend on the statistics.
 
 ## Trade-offs
 

@@ -69,33 +69,13 @@ type Manager struct {
 	// saveRequests wakes runSaves, to whose goroutine savedDigest belongs. That is zero if there is no file.
 	saveRequests chan struct{}
 	savedDigest  [sha256.Size]byte
-	refreshes    chan refresh
-	mustBuild    bool
-}
-
-type refresh struct {
-	mustBuild bool
-	done      chan struct{}
-}
-
-// RefreshStatistics waits for an update that begins after the call.
-func (m *Manager) RefreshStatistics(ctx context.Context, mustBuild bool) {
-	request := refresh{mustBuild, make(chan struct{})}
-	select {
-	case m.refreshes <- request:
-	case <-ctx.Done():
-	}
-	select {
-	case <-request.done:
-	case <-ctx.Done():
-	}
 }
 
 // NewManager loads the stored statistics, and returns a manager that must be closed.
 func NewManager(config Config) *Manager {
 	m := &Manager{
 		config: config, tasks: concurrent.NewGroup(), producer: producer{config: config},
-		started: make(chan struct{}), saveRequests: make(chan struct{}, 1), refreshes: make(chan refresh, 1024),
+		started: make(chan struct{}), saveRequests: make(chan struct{}, 1),
 	}
 	m.loadFile()
 	m.tasks.Start(m.runUpdates)
@@ -159,23 +139,7 @@ func (m *Manager) copyFirstStatistics(ctx context.Context, state *metadata.State
 
 func (m *Manager) runUpdates(ctx context.Context) {
 	isStarted := false
-	var waiting []refresh
-	for {
-		for _, request := range waiting {
-			close(request.done)
-		}
-		waiting = nil
-		select {
-		case request := <-m.refreshes:
-			waiting = append(waiting, request)
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return
-		}
-		for len(m.refreshes) > 0 {
-			waiting = append(waiting, <-m.refreshes)
-		}
-		m.mustBuild = slices.ContainsFunc(waiting, func(r refresh) bool { return r.mustBuild })
+	for concurrent.WaitForTick(ctx, pollInterval) {
 		table := m.config.Router.GetTable()
 		if table == nil {
 			continue
@@ -227,7 +191,7 @@ func (m *Manager) updateStatistics(ctx context.Context, state *metadata.State) (
 		}
 		var next *termstats.Statistics
 		if node.ID == m.config.Self {
-			next, err = m.producer.buildIfDue(ctx, state, m.mustBuild)
+			next, err = m.producer.buildIfDue(ctx, state)
 			buildError = err
 		} else if next, err = m.fetchStatistics(ctx, node.ID); err == nil {
 			m.producer.forgetBuild()

@@ -42,14 +42,14 @@ type producer struct {
 func (p *producer) forgetBuild() { p.schedule.builtVersion = 0 }
 
 // buildIfDue returns new statistics, charged to the budget, or nil if no build is due.
-func (p *producer) buildIfDue(ctx context.Context, state *metadata.State, mustBuild bool) (*termstats.Statistics, error) {
+func (p *producer) buildIfDue(ctx context.Context, state *metadata.State) (*termstats.Statistics, error) {
 	componentID := uint32(state.Schema.Text.Index.ID)
 	version, err := p.pollVersion(ctx, componentID)
 	if err != nil {
 		return nil, err
 	}
 	start := time.Now()
-	if !p.schedule.recordPoll(start, version) && (!mustBuild || version == p.schedule.builtVersion) {
+	if !p.schedule.recordPoll(start, version) {
 		return nil, p.buildError
 	}
 	built, isExact, err := p.buildStatistics(ctx, componentID, computeMaxBytes(state))

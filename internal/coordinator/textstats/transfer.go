@@ -18,11 +18,8 @@ const chunkBytes = 128 << 10
 
 // FetchStatistics implements peerpb.StatisticsServer.
 func (m *Manager) FetchStatistics(
-	ctx context.Context, request *peerpb.FetchStatisticsRequest,
+	_ context.Context, request *peerpb.FetchStatisticsRequest,
 ) (*peerpb.FetchStatisticsResponse, error) {
-	if request.MustBuild {
-		m.RefreshStatistics(ctx, true)
-	}
 	state, current := updateState(m.state.Load()), m.current.Load()
 	if state == updateFailed {
 		return nil, apierror.New(apierror.Unavailable, "this node's last update of the term statistics failed")
@@ -44,7 +41,7 @@ func (m *Manager) FetchStatistics(
 // this node, or has replaced them during the transfer.
 func (m *Manager) fetchStatistics(ctx context.Context, node transport.NodeID) (fetched *termstats.Statistics, _ error) {
 	knownDigest := m.GetStatistics().GetDigest()
-	first, err := m.fetchChunk(ctx, node, &peerpb.FetchStatisticsRequest{KnownDigest: knownDigest[:], MustBuild: m.mustBuild})
+	first, err := m.fetchChunk(ctx, node, &peerpb.FetchStatisticsRequest{KnownDigest: knownDigest[:]})
 	if err != nil || len(first.Chunk) == 0 {
 		return nil, err
 	}

@@ -24,10 +24,8 @@ const (
 type FetchStatisticsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the caller's copy. If the node's is the same, the response has no chunk.
-	KnownDigest []byte `protobuf:"bytes,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
-	Offset      uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// The node first counts the terms again, unless no text has changed.
-	MustBuild     bool `protobuf:"varint,3,opt,name=must_build,json=mustBuild,proto3" json:"must_build,omitempty"`
+	KnownDigest   []byte `protobuf:"bytes,1,opt,name=known_digest,json=knownDigest,proto3" json:"known_digest,omitempty"`
+	Offset        uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,13 +72,6 @@ func (x *FetchStatisticsRequest) GetOffset() uint32 {
 		return x.Offset
 	}
 	return 0
-}
-
-func (x *FetchStatisticsRequest) GetMustBuild() bool {
-	if x != nil {
-		return x.MustBuild
-	}
-	return false
 }
 
 // The response is empty until the node's first update has ended.
@@ -149,12 +140,10 @@ var File_lagbound_peer_v1_statistics_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_statistics_proto_rawDesc = "" +
 	"\n" +
-	"!lagbound/peer/v1/statistics.proto\x12\x10lagbound.peer.v1\"r\n" +
+	"!lagbound/peer/v1/statistics.proto\x12\x10lagbound.peer.v1\"S\n" +
 	"\x16FetchStatisticsRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\fR\vknownDigest\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x1d\n" +
-	"\n" +
-	"must_build\x18\x03 \x01(\bR\tmustBuild\"h\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"h\n" +
 	"\x17FetchStatisticsResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\rR\n" +
