@@ -1,4 +1,4 @@
-# K40: a slow replica's index lags without limit (open)
+# K40: a slow replica's index lags until it is replaced (open)
 
 **Found by** model testers who read the documents. A model developer tried it on three node processes with one shard.
 
@@ -24,6 +24,8 @@ The attempt gave up the write rate, and still missed the bound: what is acknowle
 No client gained, because all 22 strong counts of every run were right, with or without it. One slow link would also cost more than a dead node. The attempt was undone.
 
 **What holds.** A replica beyond the bound answers no index query, and catches up once it is faster than the writes.
-Replacing such a node automatically would end its lag in a cluster that has a spare one, though not within 5 s, and was not built.
+Its backlog [is bounded on disk](B876-lagging-index-keeps-its-change-log.md).
 
-**Test.** `test/knownbugs/scripts/k40_slow_replica_lags_without_limit.py`, as an expected failure.
+**Partial fix.** A node that gains nothing after `--replace-after` [is replaced](../lagging-replicas.md), if other nodes have room. That ends its lag, though not within 5 s, which the proof above excludes.
+
+**Tests.** `TestNodeThatCannotCatchUpIsReplacedUntilItRestarts` runs four node processes. `test/knownbugs/scripts/k40_slow_replica_lags_without_limit.py` has three nodes and so no room, and stays an expected failure.

@@ -473,7 +473,8 @@
 - [K35: a large entry does not commit over slow peer links](K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail](K39-calls-crowd-out-reads.md)
-- [K40: a slow replica's index lags without limit (open)](K40-slow-replica-lags.md)
+- [K40: a slow replica's index lags until it is replaced (open)](K40-slow-replica-lags.md)
+- [B876: an index that was behind kept all its changes on disk](B876-lagging-index-keeps-its-change-log.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](K41-reads-in-a-burst.md)
 - [K42: memory without a budget](K42-memory-without-a-budget.md)
 - [K44: a batch of existing keywords was refused as if they were new](K44-existing-keywords-refused-as-new.md)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +74,37 @@ func TestShardMovesToASlowNodeDuringAnUpgrade(t *testing.T) {
 	c.decommission(leaving.Name, func() *testNode { return other })
 	leaving.isDecommissioned.Store(true)
 	slow.heal()
+	c.Converge()
+}
+
+func TestNodeThatCannotCatchUpIsReplacedUntilItRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterConfig{nodeCount: 4, lagBound: 2 * time.Second, replaceAfter: 10 * time.Second})
+	c.RecoveryTimeout = 3 * recoveryTimeout // A node may lag for 20 s, whatever --replace-after is.
+	c.StartWorkload()
+	slow, healthy := c.nodes[0], c.nodes[1:]
+	waitUntilHolds := func(expected bool) {
+		c.WaitUntil("the replicas have moved", func(context.Context) error {
+			status := c.GetStatus(healthy[0])
+			hasReplica := slices.ContainsFunc(status.Shards, func(shard *lagboundv1.ShardStatus) bool {
+				return slices.ContainsFunc(shard.Replicas, func(replica *lagboundv1.ReplicaStatus) bool {
+					return replica.Node == slow.Name
+				})
+			})
+			hasWarning := strings.Contains(fmt.Sprint(status.Warnings), "node "+slow.Name+" could not keep up")
+			if hasReplica != expected || hasWarning == expected {
+				return fmt.Errorf("%s has a replica: %t, with warnings %q", slow, hasReplica, status.Warnings)
+			}
+			return c.CheckReplicas(status)
+		})
+	}
+	c.pauseBuildersOf([]*testNode{slow})
+	waitUntilHolds(false)
+	c.RequireProgress(c.nodes)
+	slow.heal()
+	slow.kill()
+	slow.start()
+	waitUntilHolds(true)
 	c.Converge()
 }
 

@@ -36,6 +36,9 @@ var (
 	// FormerReplicas bounds the keys of the replicas that have moved away from a member, and that it may still have.
 	FormerReplicas = Feature{"the bounds on former replicas", Current}
 
+	// TooSlowNodes records the nodes whose replicas are re-created because they cannot catch up.
+	TooSlowNodes = Feature{"the replacement of a node that cannot catch up", Current}
+
 	// AddCounts tells a node that an index was dropped and added again.
 	AddCounts = Feature{"counts of repeated indexes", Current}
 

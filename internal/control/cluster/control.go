@@ -33,14 +33,16 @@ type liveness struct {
 	isAwaited map[placement.NodeID]bool
 
 	outdatedStates outdatedStates
+	laggingNodes   laggingNodes
 }
 
-// runPlanner calls model.Plan with whether each node was awaited, and whether its disk may be hung.
+// runPlanner calls model.Plan with whether each node was awaited, whether its disk may be hung, and whether it can catch up.
 func (l *liveness) runPlanner(model *placement.Cluster) {
 	for i, node := range model.Nodes {
 		outdated, isOutdated := l.outdatedStates[transport.NodeID(node.ID)]
 		model.Nodes[i].MayBeHung = node.Downtime == 0 && isOutdated && !outdated.hasAdvanced
 		model.Nodes[i].IsAwaited = l.isAwaited[node.ID]
+		model.Nodes[i].CannotCatchUp = node.Downtime == 0 && l.laggingNodes[transport.NodeID(node.ID)].cannotCatchUp
 	}
 	model.Plan()
 	l.isAwaited = map[placement.NodeID]bool{}
@@ -178,6 +180,7 @@ func (m *Manager) logDecisions(previous, state *metadata.State) {
 	if previous == state {
 		return
 	}
+	m.logTooSlowNodes(previous, state)
 	for _, shard := range state.ListGroups() {
 		before := metadata.FindElement(previous.ListGroups(), func(other **metadata.Shard) bool { return (*other).ID == shard.ID })
 		if before == nil {

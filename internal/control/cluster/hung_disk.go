@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -68,7 +69,8 @@ func (m *Manager) extractLiveReports(
 ) map[transport.NodeID]*peerpb.NodeReport {
 	now, maxStep := time.Now(), 2*m.config.PollInterval+pollTimeout
 	reports, previous := extractReports(responses), observed.outdatedStates
-	observed.outdatedStates = previous.addPoll(polled, responses, min(now.Sub(observed.lastPoll), maxStep))
+	step := min(now.Sub(observed.lastPoll), maxStep)
+	observed.outdatedStates = previous.addPoll(polled, responses, step)
 	for _, node := range polled.Nodes {
 		if outdated := observed.outdatedStates[node.ID]; outdated.isHung() {
 			delete(reports, node.ID)
@@ -77,6 +79,9 @@ func (m *Manager) extractLiveReports(
 					"member", node.Name, "stored_version", outdated.version, "version", polled.Version)
 			}
 		}
+	}
+	if polled.IsActive(version.TooSlowNodes) {
+		observed.laggingNodes = observed.laggingNodes.addPoll(polled.Nodes, reports, step, m.config.ReplaceAfter)
 	}
 	observed.recordPoll(now, maxStep, polled.Nodes, reports)
 	return reports

@@ -107,12 +107,17 @@ func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner metadata.N
 }
 
 // runDescriptorLoop records this node's addresses, name, zone, memory limit and
-// build version if they changed in a restart.
+// build version if they changed in a restart. It also clears an IsTooSlow from before the restart.
 func (m *Manager) runDescriptorLoop() {
-	self := m.config.Self
+	self, hasRecorded := m.config.Self, false
+	describeSelf := func(recorded *metadata.Node) metadata.Node {
+		current := self.InheritFrom(recorded)
+		current.IsTooSlow = current.IsTooSlow && hasRecorded
+		return current
+	}
 	isOutdated := func(state *metadata.State) bool {
 		recorded := state.FindNode(self.ID)
-		return recorded != nil && *recorded != self.InheritFrom(recorded)
+		return recorded != nil && *recorded != describeSelf(recorded)
 	}
 	recordSelf := func(state *metadata.State) error {
 		if namesake := state.FindNodeByName(self.Name); namesake != nil && namesake.ID != self.ID && isOutdated(state) {
@@ -120,7 +125,7 @@ func (m *Manager) runDescriptorLoop() {
 				discovery.ErrJoinRefused, state.FindNode(self.ID).Name, self.Name))
 		}
 		if recorded := state.FindNode(self.ID); recorded != nil {
-			*recorded = self.InheritFrom(recorded)
+			*recorded = describeSelf(recorded)
 		}
 		return nil
 	}
@@ -133,6 +138,8 @@ func (m *Manager) runDescriptorLoop() {
 	for {
 		if state := m.GetState(); state != nil && isOutdated(state) && !m.isDetached() {
 			m.updateInBackground("record this node's addresses", recordSelf)
+		} else if state != nil && m.HasLeaderContact() {
+			hasRecorded = true
 		}
 		if !concurrent.WaitForTick(m.lifetime, m.config.PollInterval) {
 			return

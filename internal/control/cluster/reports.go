@@ -86,7 +86,9 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 	}
 	for _, node := range state.Nodes {
 		warnings = append(warnings, listNodeWarnings(node.Name, reports[node.ID])...)
-		if cause := state.GetSlowCause(node.ID, reports); cause.IsMachine() {
+		if node.IsTooSlow {
+			warnings = append(warnings, describeTooSlowNode(node.Name))
+		} else if cause := state.GetSlowCause(node.ID, reports); cause.IsMachine() {
 			warnings = append(warnings, fmt.Sprintf(
 				"node %s has a much slower %s than its peers, which lead and read in its place", node.Name, cause))
 		}

@@ -15,6 +15,7 @@ const maxListedCount = 10
 func (c *Cluster) CheckDecommission(id NodeID) error {
 	trial := *c
 	trial.Nodes = slices.Clone(c.Nodes)
+	trial.clearTooSlow()
 	newPlanner(&trial).nodesByID[id].Decommissioning = true
 	p := trial.updateRoles()
 	name := p.nodesByID[id].Name

@@ -65,6 +65,10 @@ type Node struct {
 	// IsAwaited is set by Plan while the node is down with its zone, and keeps its replicas beyond ReplaceAfter.
 	// The caller passes it to the next Plan, which lowers Downtime when it ends.
 	IsAwaited bool
+	// CannotCatchUp means that the live node's index has been out of service for ReplaceAfter, and does not gain.
+	CannotCatchUp bool
+	// IsTooSlow is set and cleared by Plan. The node's replicas vote until they are re-created like those of a lost node.
+	IsTooSlow bool
 }
 
 func (n *Node) isLive() bool { return n != nil && n.Downtime == 0 }
@@ -142,6 +146,7 @@ type Cluster struct {
 // replaces at most one node in each shard's Target. The caller carries out the
 // steps, and calls Plan again with what it then observes.
 func (c *Cluster) Plan() {
+	c.markTooSlowNode()
 	p := c.updateRoles()
 	hasEnoughNodes := len(p.eligible) >= c.ReplicaCount
 	if hasEnoughNodes {
@@ -149,6 +154,7 @@ func (c *Cluster) Plan() {
 		p.assignShards()
 	}
 	blocked := slices.Concat(p.repairShards(), p.drainNodes())
+	defer p.readmitSlowNodes(blocked)
 	if hasEnoughNodes {
 		p.splitOversizedShards(blocked)
 		mayBeHung := func(node *Node) bool { return node.MayBeHung }

@@ -120,7 +120,8 @@ func listHolders(shard *Shard) []NodeID {
 
 func (p *planner) isEligible(id NodeID) bool {
 	node := p.nodesByID[id]
-	return node != nil && p.isInLayout(node) && (node.isLive() || node.Downtime < p.ReplaceAfter || p.isAwaited(node))
+	return node != nil && !node.IsTooSlow && p.isInLayout(node) &&
+		(node.isLive() || node.Downtime < p.ReplaceAfter || p.isAwaited(node))
 }
 
 func (p *planner) isDecommissioning(id NodeID) bool {

@@ -13,11 +13,17 @@ const (
 // wouldOverload reports whether an automatic repair would leave destination too few processors for its writes and
 // reads, which grow with its share of the keys. In a small cluster, a repair can double that share.
 func (p *planner) wouldOverload(destination *Node, shard *Shard, source NodeID) bool {
-	nodeUsage, load := p.usage[destination.ID], p.getLoad(destination, shard.Fraction)
+	load := p.getLoad(destination, shard.Fraction)
 	if p.isRequestedMove(source) || slices.ContainsFunc(shard.Voters, func(id NodeID) bool {
 		return p.nodesByID[id].isLive() && load <= minorOverload*p.getLoad(p.nodesByID[id], 0)
 	}) {
 		return false
 	}
+	return p.lacksProcessors(destination, shard)
+}
+
+// lacksProcessors is wouldOverload without its exemptions.
+func (p *planner) lacksProcessors(destination *Node, shard *Shard) bool {
+	nodeUsage := p.usage[destination.ID]
 	return destination.Utilization*(nodeUsage.fraction+shard.Fraction) > maxRepairUtilization*nodeUsage.servingFraction
 }

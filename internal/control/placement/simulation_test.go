@@ -157,7 +157,7 @@ func (s *simulation) checkDecisions(before *Cluster) {
 			require.LessOrEqual(s.t, p.usage[destination.ID].recordCount, destination.Capacity)
 		}
 		removed := listMatches(previous.Target, func(id NodeID) bool { return !slices.Contains(shard.Target, id) })[0]
-		if p.nodesByID[removed].isLive() {
+		if !p.nodesByID[removed].isAbsent() {
 			require.True(s.t, previous.hasReachedTarget(), "shard %d gives up a live replica during a move", shard.ID)
 			for _, id := range excludeNode(previous.listNonServing(), removed) {
 				isDrain, isServing := p.nodesByID[removed].Decommissioning, slices.Contains(previous.Serving, removed)

@@ -14,7 +14,7 @@ func (p *planner) assignSuccessors() (hasChanged bool) {
 	for _, requiresSameZone := range []bool{true, false} {
 		for i := range p.Nodes {
 			down := &p.Nodes[i]
-			if down.isLive() || down.Copyset == 0 {
+			if !down.isAbsent() || down.Copyset == 0 {
 				continue
 			}
 			peers := p.listCopysetPeers(down)
@@ -33,9 +33,9 @@ func (p *planner) assignSuccessors() (hasChanged bool) {
 // canSucceed lets a node that has just joined or returned succeed at once.
 // A node that was idle before waits for ReplaceAfter.
 func (p *planner) canSucceed(node, down *Node) bool {
-	isLost := down.Downtime >= p.ReplaceAfter || down.Decommissioning
+	isLost := down.Downtime >= p.ReplaceAfter || down.Decommissioning || down.IsTooSlow
 	switch {
-	case !node.isLive() || node.Decommissioning || node.Full || node.Copyset == down.Copyset:
+	case node.isAbsent() || node.Decommissioning || node.Full || node.Copyset == down.Copyset:
 		return false
 	case node.Copyset == 0:
 		return isLost || !node.IsSpare && down.Downtime >= minOutageDuration
@@ -60,7 +60,7 @@ func (p *planner) listCopysetPeers(node *Node) (peers []*Node) {
 func (p *planner) markVacancies() (others []*Node) {
 	p.isVacant = map[int]bool{}
 	for i := range p.Nodes {
-		if lost := &p.Nodes[i]; lost.Copyset != 0 && !lost.isLive() && !p.isEligible(lost.ID) {
+		if lost := &p.Nodes[i]; lost.Copyset != 0 && lost.isAbsent() && !p.isEligible(lost.ID) {
 			peerCount := len(p.listCopysetPeers(lost))
 			p.isVacant[lost.Copyset] = peerCount < p.ReplicaCount && 2*peerCount > p.ReplicaCount
 		}

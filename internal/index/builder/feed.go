@@ -48,6 +48,8 @@ type Feed struct {
 	// isIndexFull is set from any feed's reconciliation that ran out of memory until this feed's completes,
 	// or a checkpoint replaces it.
 	isIndexFull bool
+	// hasDroppedBacklog means that reconciliation stands for changes that the index was too slow to replay.
+	hasDroppedBacklog bool
 	// isDiverged is set from DiscardCheckpointIfDiverged until Reset.
 	isDiverged bool
 	// isUnreadable is set while consumers cannot read the replica's changes.
@@ -68,7 +70,9 @@ type Progress struct {
 	// from the index is valid if Epoch is the same before and after it.
 	Ready bool
 	// IndexFull means that the feed is not ready because of ErrIndexFull.
-	IndexFull     bool
+	IndexFull bool
+	// Rebuilding means that the feed awaits a reconciliation, for another cause than a long backlog.
+	Rebuilding    bool
 	Epoch         uint64
 	Watermark     uint64
 	IndexedWeight uint64
@@ -164,7 +168,7 @@ func (f *Feed) Detach() {
 func (f *Feed) resetLocked() {
 	f.epoch++
 	f.builder.resetCount++
-	f.reconciliation = &reconciliation{keyRange: f.state.Range}
+	f.reconciliation, f.hasDroppedBacklog = &reconciliation{keyRange: f.state.Range}, false
 	f.watermark, f.inbox = f.state.Sequence, hintInbox{}
 	f.publishLocked(f.state)
 	f.signalLocked()
@@ -202,7 +206,7 @@ func (f *Feed) GetProgress() Progress {
 	defer f.builder.mutex.Unlock()
 	return Progress{
 		Ready: f.isReadyLocked(), IndexFull: f.isIndexFull, Epoch: f.epoch, Watermark: f.watermark,
-		IndexedWeight: f.indexedWeight, Lag: f.getLagLocked(),
+		IndexedWeight: f.indexedWeight, Lag: f.getLagLocked(), Rebuilding: f.reconciliation != nil && !f.hasDroppedBacklog,
 	}
 }
 

@@ -107,8 +107,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 			IndexFull: status.IndexFull, EntryVersion: statemachine.EntryVersion, WorkWindows: workWindow[:],
 			Diverged: replica.GetVerdict() == divergence.Diverged, Disputed: replica.GetVerdict() == divergence.Disputed,
 			RecordLimit: limits.RecordLimit, KeywordWindow: limits.KeywordWindow, KeywordBytes: limits.KeywordBytes,
-			RemovingEmbeddings: state.EmbeddingDrop.IsBehind(data.Builder.GetSchema()),
-			DiskWindow:         new(uint64(share * float64(diskWindow))),
+			RemovingEmbeddings: state.EmbeddingDrop.IsBehind(data.Builder.GetSchema()), Rebuilding: status.Rebuilding,
+			DiskWindow: new(uint64(share * float64(diskWindow))),
 		})
 	}
 	if nodes := s.exchange.backfillingNodes.Load(); nodes != nil && len(*nodes) > 0 {
