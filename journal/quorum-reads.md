@@ -37,8 +37,10 @@ A former leader of T reports as a follower, which is right because it never lead
 
 **The followers' commit** is Raft's own rule: an entry of T is durable on a majority, each of which stored it in T. Every later leader has it. The rule only needs a witness, not a leader.
 
-**Other numbers of voters.** Followers do not commit, so the leader's commit index is enough, and the majority only confirms the term. With five voters, commits by three followers would make each read wait
-for any entry that one follower has, if the other two are down. A full disk on the third replica would then stop queries that continue today.
+**Other numbers of voters.** With four or more, the followers commit only what *all* of them have stored. Any one follower's bound then covers those commits, so with the leader's bound the lowest of the others is enough.
+Without the leader, the highest bound of a majority is, because that majority shares a replica with the majority of each commit. With three voters these are the rules above. With fewer, followers do not commit.
+Commits by any three followers of five were rejected: each read would wait for any entry that one follower has, if two others are down. A full disk on the third replica would then stop queries.
+A reader whose index exceeds its own log asks the other followers to report that entry, since only the follower with the highest bound has shown it.
 
 **Membership.** The reader counts the voters that it has applied. Until the next change is committed, every commit has a majority of these voters or of the previous ones, which differ by one voter, so the
 two majorities intersect. If that change was committed before the read began, the same argument puts it below the read index. The reader then applies it before the barrier ends, which makes the barrier ask again.
@@ -49,6 +51,7 @@ belong to one membership, and a reader with a later one has applied them.
 with its last index. It sends the flag once it knows that the upgrade is finalized, and has committed in its term. No follower needs to know the cluster version, and a leader that is stalled by a full disk never has such followers.
 
 **Outdated disks.** A bound promises what a vote promises. An unconfirmed replica neither sends nor receives. A confirmed one reports at least its vote floor, and nothing if that floor is of a later term.
+One of its own reads [lowers that limit](bugs/R810-rebooted-full-followers-stop-reads.md).
 
 **Skipped entries.** The reader's log ends in its current term, so it is a prefix of that leader's log, and has the committed entries up to the read index. If none of the unapplied ones names a key, the stored record is the one at
 the read index. Uncommitted entries among them only make a read wait. Any command but a write, a purge or a checksum counts as changing every key.
@@ -106,5 +109,5 @@ A node that leads one shard of a copyset already asked both peers, so asking bot
 
 - A sorted query still waits for its replica's own sync and apply.
 - If a leader stops between its appends to the two followers, the one that lacks the entry waits for the leader, or for an election.
-- With five voters, a slow leader still holds up reads, which take one round trip instead of two.
+- With five voters, a slow leader and a follower that is slow or down together hold up queries, and the reads of the keys in flight.
 - A third of the Raft streams' packets were bare TCP acknowledgments, since each stream has one direction.

@@ -686,4 +686,4 @@
 - [H460: one unavailable shard made the Go client refuse reads of the others](H460-unavailable-shard-starves-go-reads.md)
 - [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
 - [W851: a purge that had started was reported as not started](W851-started-purge-reported-as-not-started.md)
-- [R810: reads stop after two followers with full disks reboot (open)](R810-rebooted-full-followers-stop-reads.md)
+- [R810: reads stop after two followers with full disks reboot](R810-rebooted-full-followers-stop-reads.md)

@@ -22,6 +22,7 @@ const (
 	// With term 0 it is a probe for KindNoReplica, which a replica of any release ignores.
 	KindResignation
 	// KindBoundRequest asks a voter for its part in a quorum read. See sendBound.
+	// Without a context, it only asks a follower to report once it has stored an entry.
 	KindBoundRequest
 	// KindBoundResponse answers KindBoundRequest. Without a context, it only reports a follower's durable index.
 	KindBoundResponse

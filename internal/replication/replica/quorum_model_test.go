@@ -26,6 +26,9 @@ type readModel struct {
 	// The bit of a node is set in isolatedNodes while it exchanges messages only with other such nodes.
 	isolatedNodes, unsyncedNodes, unappliedNodes uint64
 
+	// rollbacks is nil in the schedules without reboots.
+	rollbacks *rollbackModel
+
 	passedCount, followerCommitCount int
 }
 
@@ -64,22 +67,30 @@ func (m *readModel) deliverReachableMessage() {
 	from, d := message.Raft.GetFrom(), m.drivers[message.Node-1]
 	if m.isolatedNodes>>from&1 == m.isolatedNodes>>message.Node&1 {
 		require.True(d, message.IsValid(), "%+v", message)
+		m.rollbacks.witnessStamp(d, message.Raft)
 		d.step(Received{Sender: transport.NodeID(from), Message: message.Message})
 	}
+}
+
+func (m *readModel) restartNode(d *driver) {
+	d.crash()
+	m.reads[d] = nil
+	m.rollbacks.confirmStart(d)
 }
 
 func (m *readModel) takeStep(changesMembership bool) {
 	d := m.drivers[m.random.IntN(len(m.drivers))]
 	switch choice := m.random.IntN(2000); {
 	case choice < 1:
-		d.crash()
-		m.reads[d] = nil
+		m.restartNode(d)
 	case choice < 7:
 		m.isolatedNodes, m.unsyncedNodes, m.unappliedNodes = m.drawNodes(2), m.drawNodes(8), m.drawNodes(4)
 	case choice < 8:
 		d.step(HandOver{})
 	case choice < 10:
 		d.environment.AllowsQuorumReads = true
+	case choice < 30 && m.rollbacks != nil:
+		m.rebootFollowers()
 	case choice < 70 && changesMembership:
 		m.changeMembership(d)
 	case choice < 170:
@@ -98,6 +109,7 @@ func (m *readModel) takeStep(changesMembership bool) {
 		m.deliverReachableMessage()
 	}
 	for _, d := range m.drivers {
+		m.rollbacks.recordDisk(d)
 		m.inFlight, d.pending.Messages = append(m.inFlight, d.pending.Messages...), nil
 		m.checkCommit(d)
 		m.checkReads(d)
@@ -155,11 +167,14 @@ func (m *readModel) checkReads(d *driver) {
 	})
 }
 
-func TestReadsCoverEveryEarlierCommit(t *testing.T) {
+func runReadModels(t *testing.T, hasRollbacks bool) {
 	passedCount, followerCommitCount := 0, 0
 	for seed := range *seedCount {
 		m := readModel{reads: map[*driver][]modelRead{}, committedTerms: map[uint64]uint64{}}
 		m.random, m.appliedTerms = rand.New(rand.NewPCG(seed, 1)), map[uint64]uint64{}
+		if hasRollbacks {
+			m.rollbacks = newRollbackModel()
+		}
 		nodeCount := []int{3, 3, 4, 5}[seed%4]
 		for i := range nodeCount {
 			d := newDriver(t, transport.NodeID(i+1), nodeCount)
@@ -175,3 +190,7 @@ func TestReadsCoverEveryEarlierCommit(t *testing.T) {
 	require.Greater(t, passedCount, 50*int(*seedCount))
 	require.Greater(t, followerCommitCount, int(*seedCount))
 }
+
+func TestReadsCoverEveryEarlierCommit(t *testing.T) { runReadModels(t, false) }
+
+func TestReadsCoverTheCommitsOfRolledBackDisks(t *testing.T) { runReadModels(t, true) }

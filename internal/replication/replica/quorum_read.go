@@ -11,7 +11,7 @@ import (
 
 // In a quorum read, a replica asks all other voters for their bounds, and its read index is the highest of the first
 // majority. A leader's bound is its commit index, and a follower's is its last durable entry of the leader's term.
-// Two of three voters can therefore read without their leader. They also commit the entries that both have stored,
+// A majority can therefore read without its leader. The followers also commit the entries that all of them have stored,
 // so from its first FlagQuorumReads on, a leader's commit index alone is no read index.
 // See journal/quorum-reads.md for the safety argument.
 
@@ -24,10 +24,18 @@ type quorumState struct {
 	isActive bool
 	// pending holds the latest requests, in their order.
 	pending []pendingRead
-	// peerDurableIndex is the highest entry of the term that another voter has stored as a follower.
-	peerDurableIndex uint64
-	// awaitedIndex, unless zero, was durable on the follower awaitingID, at its request, and not yet on this replica.
-	awaitedIndex, awaitingID uint64
+	// peers is keyed by the replica IDs of the other voters.
+	peers map[uint64]quorumPeer
+}
+
+// quorumPeer is what a follower knows about another voter.
+type quorumPeer struct {
+	// durableIndex is the highest entry of the term that the voter has stored as a follower.
+	durableIndex uint64
+	// awaitedIndex, unless zero, is an entry that this replica reports to the voter once it is durable.
+	awaitedIndex uint64
+	// requestedIndex is the highest entry that the voter was asked to report.
+	requestedIndex uint64
 }
 
 // pendingRead collects the bounds for one RequestReadIndex.
@@ -38,27 +46,32 @@ type pendingRead struct {
 	// leaderBound is zero until the leader has reported.
 	leaderBound                               uint64
 	lowestFollowerBound, highestFollowerBound uint64
+	// hasLeadersVoters means that the leader has reported, and that its committed voters are those of this replica.
+	hasLeadersVoters bool
 	// index is the lowest read index so far.
 	index uint64
 }
 
 // computeIndex returns zero unless the bounds prove a read index. Only an entry of the
 // current term covers the commits of earlier ones, so a bound of zero proves nothing.
-func (p *pendingRead) computeIndex(voterCount int) uint64 {
+func (r *Replica) computeIndex(p *pendingRead) uint64 {
 	switch {
-	case 2*len(p.voterIDs) <= voterCount:
+	case 2*len(p.voterIDs) <= r.applied.CountVoters():
 		return 0
-	case voterCount != 3:
+	case !r.mayFollowersCommit():
 		return p.leaderBound
-	case len(p.voterIDs) == 3 && p.leaderBound != 0:
+	case p.leaderBound != 0:
 		return max(p.leaderBound, p.lowestFollowerBound)
 	}
-	return max(p.leaderBound, p.highestFollowerBound)
+	return p.highestFollowerBound
 }
+
+// mayFollowersCommit reports whether the voters are a majority without their leader.
+func (r *Replica) mayFollowersCommit() bool { return r.applied.CountVoters() >= 3 }
 
 // resetQuorumReads follows a change of the term or the membership.
 func (r *Replica) resetQuorumReads(isActive bool) {
-	r.quorum, r.effects.AreReadIndexesVoid = quorumState{isActive: isActive}, true
+	r.quorum, r.effects.AreReadIndexesVoid = quorumState{isActive: isActive, peers: map[uint64]quorumPeer{}}, true
 }
 
 // leadsQuorumReads stays true for the rest of a leadership.
@@ -79,9 +92,9 @@ func (r *Replica) getDurableIndex() uint64 {
 }
 
 // getReadBound covers the entries that this replica has committed as the leader of the current term, or has helped
-// to commit as a follower. The vote floor covers those that a restored log has forgotten.
+// to commit as a follower. The read floor covers those that a restored log has forgotten.
 func (r *Replica) getReadBound() (bound uint64, isKnown bool) {
-	switch floor := r.restored.voteFloor; {
+	switch floor := r.restored.readFloor; {
 	case r.isLeader():
 		return r.hardState.Commit, r.leadsQuorumReads()
 	case floor.Term == r.hardState.Term:
@@ -89,6 +102,20 @@ func (r *Replica) getReadBound() (bound uint64, isKnown bool) {
 	default:
 		return r.getDurableIndex(), floor.Term < r.hardState.Term
 	}
+}
+
+// hashVoters identifies the applied voters. It returns zero while a committed entry may have changed them.
+func (r *Replica) hashVoters() (hash uint64) {
+	const multiplier = 0x9e3779b97f4a7c15
+	if r.applied.Index < min(r.lastMembershipIndex, r.hardState.Commit) {
+		return 0
+	}
+	for _, member := range r.applied.Members {
+		if member.IsVoter() {
+			hash = (hash + member.ReplicaID) * multiplier
+		}
+	}
+	return hash
 }
 
 func (r *Replica) requestQuorumRead(id uint64) {
@@ -100,29 +127,52 @@ func (r *Replica) requestQuorumRead(id uint64) {
 	context := binary.LittleEndian.AppendUint64(nil, id)
 	for _, member := range r.applied.Members {
 		if member.IsVoter() && member.ReplicaID != r.id {
-			r.sendBound(KindBoundRequest, member.ReplicaID, context)
+			r.sendBoundRequest(member.ReplicaID, r.getSharedIndex(), context)
 		}
 	}
 	if bound, isKnown := r.getReadBound(); isKnown {
-		r.countBound(id, r.id, bound, r.isLeader())
+		r.countBound(id, boundReport{from: r.id, bound: bound, isFromLeader: r.isLeader()})
 	}
 }
 
-// sendBound sends the read bound as Index, and a follower's durable index as Commit.
-func (r *Replica) sendBound(kind Kind, to uint64, context []byte) {
-	bound, isKnown := r.getReadBound()
+// getSharedIndex is what the replica contributes to a commit by the followers.
+func (r *Replica) getSharedIndex() uint64 {
+	if r.isLeader() {
+		return 0
+	}
+	return r.getDurableIndex()
+}
+
+// sendBoundRequest also asks the voter to for a report once it has stored awaitedIndex.
+func (r *Replica) sendBoundRequest(to, awaitedIndex uint64, context []byte) {
+	peer := r.quorum.peers[to]
+	peer.requestedIndex = awaitedIndex
+	r.quorum.peers[to] = peer
+	r.sendBound(KindBoundRequest, to, awaitedIndex, context)
+}
+
+func (r *Replica) sendBoundResponse(to uint64, context []byte) {
+	if bound, isKnown := r.getReadBound(); isKnown {
+		r.sendBound(KindBoundResponse, to, bound, context)
+	}
+}
+
+// sendBound sends index as Index, getSharedIndex as Commit, and a leader's hashVoters as RejectHint.
+func (r *Replica) sendBound(kind Kind, to, index uint64, context []byte) {
 	node := r.findRoute(to)
-	if node == 0 || (!isKnown && kind == KindBoundResponse) {
+	if node == 0 {
 		return
 	}
-	fields := &struct{ to, term, bound, durableIndex uint64 }{to: to, term: r.hardState.Term, bound: bound}
+	fields := &struct{ to, term, index, sharedIndex, votersHash uint64 }{to, r.hardState.Term, index, r.getSharedIndex(), 0}
 	outgoing := Outgoing{Node: node, Message: Message{Kind: kind, Raft: &raftpb.Message{
-		To: &fields.to, From: &r.id, Term: &fields.term, Index: &fields.bound, Commit: &fields.durableIndex, Context: context,
+		To: &fields.to, From: &r.id, Term: &fields.term, Index: &fields.index, Commit: &fields.sharedIndex,
+		RejectHint: &fields.votersHash, Context: context,
 	}}}
 	if r.isLeader() {
 		outgoing.Flags = FlagQuorumReads
-	} else {
-		fields.durableIndex = r.getDurableIndex()
+		if kind == KindBoundResponse {
+			fields.votersHash = r.hashVoters()
+		}
 	}
 	r.effects.Messages = append(r.effects.Messages, outgoing)
 }
@@ -132,37 +182,75 @@ func (r *Replica) handleBound(incoming Message) {
 	if m.GetTerm() != r.hardState.Term {
 		return
 	}
-	if !r.isLeader() && r.applied.FindReplica(m.GetFrom()).IsVoter() {
-		q.peerDurableIndex = max(q.peerDurableIndex, m.GetCommit())
-		if incoming.Kind == KindBoundRequest && m.GetCommit() > r.getDurableIndex() {
-			q.awaitedIndex, q.awaitingID = m.GetCommit(), m.GetFrom()
+	from, isRequest, isForRead := m.GetFrom(), incoming.Kind == KindBoundRequest, len(m.GetContext()) > 0
+	isAwaited := isRequest && m.GetIndex() > r.getDurableIndex()
+	if !r.isLeader() && r.applied.FindReplica(from).IsVoter() {
+		peer := q.peers[from]
+		peer.durableIndex = max(peer.durableIndex, m.GetCommit())
+		if isAwaited {
+			peer.awaitedIndex = m.GetIndex()
 		}
-		r.commitWithPeer()
+		q.peers[from] = peer
+		r.commitWithPeers()
 	}
-	if incoming.Kind == KindBoundRequest {
-		r.sendBound(KindBoundResponse, m.GetFrom(), m.GetContext())
-	} else if len(m.GetContext()) > 0 {
-		r.countBound(binary.LittleEndian.Uint64(m.GetContext()), m.GetFrom(), m.GetIndex(), incoming.Flags.Has(FlagQuorumReads))
+	switch {
+	case isRequest && (isForRead || !isAwaited):
+		r.sendBoundResponse(from, m.GetContext())
+	case !isRequest && isForRead:
+		r.countBound(binary.LittleEndian.Uint64(m.GetContext()), boundReport{
+			from: from, bound: m.GetIndex(), isFromLeader: incoming.Flags.Has(FlagQuorumReads), votersHash: m.GetRejectHint(),
+		})
 	}
 }
 
-// countBound confirms the read id, once a majority has reported. The last voter may then lower its index.
-func (r *Replica) countBound(id, from, bound uint64, isFromLeader bool) {
+// boundReport is one voter's part in a quorum read.
+type boundReport struct {
+	from, bound, votersHash uint64
+	isFromLeader            bool
+}
+
+// countBound confirms the read id, once a majority has reported. Each further voter may then lower its index.
+func (r *Replica) countBound(id uint64, report boundReport) {
 	q := &r.quorum
 	position := slices.IndexFunc(q.pending, func(read pendingRead) bool { return read.id == id })
-	if position < 0 || !r.applied.FindReplica(from).IsVoter() || slices.Contains(q.pending[position].voterIDs, from) {
+	if position < 0 || !r.applied.FindReplica(report.from).IsVoter() || slices.Contains(q.pending[position].voterIDs, report.from) {
 		return
 	}
 	read := &q.pending[position]
-	if read.voterIDs = append(read.voterIDs, from); isFromLeader {
-		read.leaderBound = bound
+	if read.voterIDs = append(read.voterIDs, report.from); report.isFromLeader {
+		read.leaderBound, read.hasLeadersVoters = report.bound, report.votersHash != 0 && report.votersHash == r.hashVoters()
 	} else {
-		read.lowestFollowerBound = min(read.lowestFollowerBound, bound)
-		read.highestFollowerBound = max(read.highestFollowerBound, bound)
+		read.lowestFollowerBound = min(read.lowestFollowerBound, report.bound)
+		read.highestFollowerBound = max(read.highestFollowerBound, report.bound)
 	}
-	if index := read.computeIndex(r.applied.CountVoters()); index != 0 && index < read.index {
+	index := r.computeIndex(read)
+	if index == 0 {
+		return
+	}
+	// The read began after the confirmation, so its index covers every commit that has counted a forgotten append.
+	if floor := &r.restored.readFloor; read.hasLeadersVoters && floor.Term == r.hardState.Term {
+		floor.Index = min(floor.Index, index)
+	}
+	if index < read.index {
 		read.index = index
 		r.reportReadIndex(id, index)
+		if read.leaderBound == 0 {
+			r.requestDurableIndexes(index)
+		}
+	}
+}
+
+// requestDurableIndexes asks the other followers to report once they have stored index, so that it commits without the leader.
+func (r *Replica) requestDurableIndexes(index uint64) {
+	if index <= r.hardState.Commit {
+		return
+	}
+	for _, member := range r.applied.Members {
+		id := member.ReplicaID
+		peer := r.quorum.peers[id]
+		if member.IsVoter() && id != r.id && id != r.softState.Lead && max(peer.durableIndex, peer.requestedIndex) < index {
+			r.sendBoundRequest(id, index, nil)
+		}
 	}
 }
 
@@ -172,19 +260,31 @@ func (r *Replica) shareDurableIndex() {
 		return
 	}
 	r.collectReady()
-	if q := &r.quorum; q.awaitedIndex != 0 && r.getDurableIndex() >= q.awaitedIndex {
-		r.sendBound(KindBoundResponse, q.awaitingID, nil)
-		q.awaitedIndex = 0
+	for _, member := range r.applied.Members {
+		if peer := r.quorum.peers[member.ReplicaID]; peer.awaitedIndex != 0 && r.getDurableIndex() >= peer.awaitedIndex {
+			peer.awaitedIndex = 0
+			r.quorum.peers[member.ReplicaID] = peer
+			r.sendBoundResponse(member.ReplicaID, nil)
+		}
 	}
-	r.commitWithPeer()
+	r.commitWithPeers()
 }
 
-// commitWithPeer commits the entries that this follower and another have stored, if the two are a majority of three.
-// It leaves a membership entry, and all that follow it, to the leader.
-func (r *Replica) commitWithPeer() {
-	index := min(r.quorum.peerDurableIndex, r.getDurableIndex())
-	if index <= r.hardState.Commit || r.isLeader() || !r.usesQuorumReads() || r.lastMembershipIndex > r.applied.Index ||
-		r.applied.CountVoters() != 3 || !r.applied.FindReplica(r.id).IsVoter() {
+// commitWithPeers commits the entries that all followers have stored, if they are a majority. A smaller majority
+// would keep one follower's bound from covering these commits. It leaves a membership entry, and all that follow it,
+// to the leader.
+func (r *Replica) commitWithPeers() {
+	if r.isLeader() || !r.usesQuorumReads() || r.lastMembershipIndex > r.applied.Index ||
+		!r.mayFollowersCommit() || !r.applied.FindReplica(r.id).IsVoter() {
+		return
+	}
+	index := r.getDurableIndex()
+	for _, member := range r.applied.Members {
+		if id := member.ReplicaID; member.IsVoter() && id != r.id && id != r.softState.Lead {
+			index = min(index, r.quorum.peers[id].durableIndex)
+		}
+	}
+	if index <= r.hardState.Commit {
 		return
 	}
 	term := r.hardState.Term

@@ -23,9 +23,11 @@ const waivedTermCount = 1 << 30
 // may have forgotten a vote or an append.
 type restoredState struct {
 	// isConfirmed, isWaived and voteFloor are set by Confirm.
-	isWaived        bool
-	isConfirmed     bool
-	voteFloor       wal.EntryID
+	isWaived    bool
+	isConfirmed bool
+	voteFloor   wal.EntryID
+	// readFloor begins as voteFloor, and falls to the index of a quorum read, which excludes entries that never committed.
+	readFloor       wal.EntryID
 	hasSkippedTerms bool
 	// isForced means that a Force in this process has given up whatever only other nodes have.
 	isForced bool
@@ -117,7 +119,7 @@ func (r *Replica) ListWitnesses(
 }
 
 func (r *Replica) handleConfirm(e Confirm) {
-	r.restored.isConfirmed, r.restored.voteFloor = true, e.VoteFloor
+	r.restored.isConfirmed, r.restored.voteFloor, r.restored.readFloor = true, e.VoteFloor, e.VoteFloor
 	r.restored.isWaived = r.restored.isWaived || e.IsWaived
 	if r.node != nil {
 		r.scheduleFirstCampaign()
