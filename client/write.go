@@ -34,11 +34,15 @@ const (
 // The response has one result per operation, and every failure to apply an
 // operation, network failures included, is in its result: check the results, for
 // example with GetFirstError. The error is non-nil only if the idempotency key is
-// invalid.
+// invalid, or if the request has parts.
 //
 // Write generates an idempotency key unless the request has one. To settle an
 // OutcomeUnknown later, set the key and repeat the request within 10 minutes.
 func (c *Client) Write(ctx context.Context, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+	if len(request.GetParts()) > 0 {
+		return nil, newError(InvalidArgument,
+			"parts is set, but the client combines writes by itself; call Write for each part, with its idempotency_key")
+	}
 	key := request.GetIdempotencyKey()
 	if len(key) > record.MaxIdempotencyKeyBytes || !utf8.ValidString(key) {
 		return nil, newError(InvalidArgument, "idempotency_key has %d bytes, expected at most %d bytes of UTF-8",

@@ -148,6 +148,16 @@ func TestLostConnectionIsUnknownOnlyAfterSending(t *testing.T) {
 	}
 }
 
+func TestWriteRefusesParts(t *testing.T) {
+	store := newFakeStore()
+	_, err := newTestClient(t, Config{}, (&fakeNode{store: store}).start(t).address).Write(t.Context(), &lagboundv1.WriteRequest{
+		Operations: []*lagboundv1.Operation{newPut("a", "1")},
+		Parts:      []*lagboundv1.WritePart{{OperationCount: 1, IdempotencyKey: "key-a"}},
+	})
+	require.Equal(t, InvalidArgument, GetCode(err), err)
+	require.Empty(t, store.getPayloads("a"))
+}
+
 func TestUnencodableOperationFailsAlone(t *testing.T) {
 	store := newFakeStore()
 	client := newTestClient(t, Config{}, (&fakeNode{store: store}).start(t).address)
