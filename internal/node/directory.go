@@ -21,6 +21,8 @@ const (
 	retiredPrefix = "retired-"
 	// resetPrefix marks the data that Reset has set aside, which the node never deletes.
 	resetPrefix = "reset-"
+	// resetMarkerPrefix begins the name of an empty file with the time of a Reset, which outlasts the deletion of that data.
+	resetMarkerPrefix = "." + resetPrefix
 
 	identityName    = "identity"
 	retirementName  = "retirement"

@@ -177,7 +177,8 @@ func (d *dataDirectory) listRetiredSinceReset() (paths []string, err error) {
 	names, err := d.fs.List(d.root)
 	var resetTime string
 	for _, name := range names {
-		if suffix, isReset := strings.CutPrefix(name, resetPrefix); isReset {
+		// A reset by 0.6.0 has left its data, but no file with resetMarkerPrefix.
+		if suffix, isReset := strings.CutPrefix(strings.TrimPrefix(name, "."), resetPrefix); isReset {
 			resetTime = max(resetTime, suffix)
 		}
 	}

@@ -24,15 +24,27 @@ func Reset(fileSystem vfs.FS, root string) (string, error) {
 	}
 	defer directory.lock.Close()
 	path, err := directory.renameCurrent(resetPrefix)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
-	return path, err
+	return path, directory.writeResetMarker()
+}
+
+func (d *dataDirectory) writeResetMarker() error {
+	file, err := d.fs.Create(d.newDatedPath(resetMarkerPrefix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), safefile.SyncDirectory(d.fs, d.root))
+}
+
+func (d *dataDirectory) newDatedPath(prefix string) string {
+	return d.fs.PathJoin(d.root, prefix+time.Now().UTC().Format("20060102T150405.000"))
 }
 
 // renameCurrent durably gives the current data a name with prefix and the time, and returns its path.
 func (d *dataDirectory) renameCurrent(prefix string) (string, error) {
-	path := d.fs.PathJoin(d.root, prefix+time.Now().UTC().Format("20060102T150405.000"))
+	path := d.newDatedPath(prefix)
 	if err := d.fs.Rename(d.fs.PathJoin(d.root, currentName), path); err != nil {
 		return "", err
 	}

@@ -55,4 +55,9 @@ func TestOnlyItsOwnIncarnationPrunesRetiredDataAndNonePrunesResetData(t *testing
 	require.False(t, d.hasRetiredStore(nil))
 	_, err = d.fs.Stat(d.fs.PathJoin(resetPath, storeName))
 	require.NoError(t, err)
+
+	require.NoError(t, d.fs.RemoveAll(resetPath))
+	former, err = d.readFormerMembership("")
+	require.NoError(t, err)
+	require.Nil(t, former, "the deletion of its data would undo the reset")
 }

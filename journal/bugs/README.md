@@ -687,3 +687,5 @@
 - [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
 - [W851: a purge that had started was reported as not started](W851-started-purge-reported-as-not-started.md)
 - [R810: reads stop after two followers with full disks reboot](R810-rebooted-full-followers-stop-reads.md)
+- [W920: the Go client's `Write` ignored `parts`, so a repeat applied again](W920-go-client-drops-the-keys-of-parts.md)
+- [R940: the deletion of `reset-*` undid `reset`](R940-deleted-reset-directory-undoes-reset.md)
