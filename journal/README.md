@@ -10,6 +10,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Separating a replica's decisions from its I/O](replica-and-host.md)
 - [Cluster metadata](metadata.md)
 - [Placement](placement.md)
+- [Moving a replica in one joint configuration](joint-configurations.md)
 - [Catch-up and repair](repair.md)
 - [The loss and return of a zone](zone-recovery.md)
 - [Replicas that skip a split](skipped-splits.md)

@@ -29,7 +29,6 @@ None was reproduced, and none loses data.
 - Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
 - With `--replicas 1`, `decommission` of a node whose disk hangs made every node fail `/readyz` until that disk resumed.
 - From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
-- From reading: the metadata group loses its majority if the voter that it shrinks to fails before the last demotion.
 - From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.

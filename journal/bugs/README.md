@@ -636,6 +636,7 @@
 - [R345: `OTEL_SERVICE_NAME` was ignored](R345-service-name-is-ignored.md)
 - [R404: a copy of many shards expired](R404-copy-of-many-shards-expires.md)
 - [H401: forwarding made every node fail queries while one node could not reach a shard](H401-forwarding-spreads-a-partial-partition.md)
+- [H402: the loss of one zone stopped the shards that were moving a replica](H402-zone-loss-during-a-move.md)
 - [R462: during the upgrade from 0.5.0, Go clients sent every query to their configured endpoints](R462-upgrade-sends-all-reads-to-seeds.md)
 - [R484: a conditional put got `NOT_FOUND`](R484-conditional-put-gets-not-found.md)
 - [R485: the Python client refused a pandas `Timestamp` outside fields](R485-python-refuses-timestamp.md)

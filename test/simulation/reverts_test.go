@@ -30,6 +30,7 @@ var revertProfiles = map[string]string{
 	"sender-term":                        "stalled-new-leader",
 	"install-after-fence":                "rollbacks",
 	"uncommitted-snapshot":               "overtaken-snapshot",
+	"single-membership-changes":          "zone-outages",
 }
 
 func replaceText(path, original, replacement string) []overlay.Patch {
@@ -49,10 +50,11 @@ func listReverts() []revert {
 			returnEarly("storage/store/lineage.go", "checkLineage(checkpointStamp lineage.Stamp) error", "nil"),
 			returnEarly("storage/store/lineage.go", "CheckStamp(dependent string, stamp lineage.Stamp) error", "nil"))},
 		{"read-at-own-bound", replaceText("replication/replica/quorum_read.go",
-			"2*len(p.voterIDs) <= r.applied.CountVoters()", "false")},
+			"!r.applied.HasQuorum(hasReported)", "hasReported == nil")},
 		{"read-at-lower-bound", replaceText("replication/replica/quorum_read.go",
 			"return p.highestFollowerBound", "return p.lowestFollowerBound")},
 		{"read-skips-its-keys", replaceText("shard/unapplied.go", "*last = max(*last, index)", "_ = last")},
+		{"single-membership-changes", replaceText("replication/membership/planner.go", "!p.AllowsJointChanges", "true")},
 		{"leaderless-child", returnEarly("replication/replica/transfer.go", "createMissingVoters()", "")},
 		{"split-lost-to-snapshot", returnEarly(install, "findUnappliedSplit(staged StagedSnapshot) (index uint64)", "0")},
 		{"split-lost-to-removal", returnEarly("node/replicas.go", "Frozen(group membership.GroupID) bool", "false")},

@@ -15,6 +15,9 @@ var (
 	// QuorumReads confirms a read barrier by any majority of the voters, with messages of its own.
 	QuorumReads = Feature{"quorum reads", Current}
 
+	// JointChanges changes two voters of a group in one joint configuration.
+	JointChanges = Feature{"joint configurations", Current}
+
 	// NearestFloat16 rounds a decimal to float16 once, which changes the fingerprint of some writes.
 	NearestFloat16 = Feature{"the nearest float16 of a decimal", Current}
 

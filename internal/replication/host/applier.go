@@ -162,7 +162,7 @@ func (a *applier) applyBatch(entries []*raftpb.Entry) (applied replica.Applied, 
 	applied.State.Index, applied.State.Term = last.GetIndex(), last.GetTerm()
 	if replica.IsMembershipEntry(last) {
 		failpoint.Reach("host/before-membership-change")
-		applied.State, applied.Change = applied.State.ApplyChange(last.GetData())
+		applied.State, applied.Change = applied.State.ApplyChange(last)
 	}
 	a.commands = a.commands[:0]
 	for _, entry := range entries {

@@ -104,7 +104,9 @@ func (s confirmationService) CommitEmptyEntry(
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	voters := transport.ConvertIDs[uint64](membership.ListVoterNodes(g.status.Members))
+	// Every further quorum of a joint configuration has a majority of its next voters.
+	next := membership.AppliedState{Members: g.status.Members}.GetNextState()
+	voters := transport.ConvertIDs[uint64](membership.ListVoterNodes(next.Members))
 	return &peerpb.CommitEmptyEntryResponse{Applied: encodePosition(g.replica.GetAppliedEntry()), Voters: voters}, nil
 }
 

@@ -53,7 +53,7 @@ func (g *Group) ScanLogTail(visit func(command []byte) error) (tail LogTail, err
 			tail.State.Index, tail.State.Term = entry.GetIndex(), entry.GetTerm()
 			tail.LastIndexByTerm[tail.State.Term] = tail.State.Index
 			if replica.IsMembershipEntry(entry) {
-				tail.State, _ = tail.State.ApplyChange(entry.GetData())
+				tail.State, _ = tail.State.ApplyChange(entry)
 			} else if len(entry.GetData()) > 0 {
 				err = errors.Join(err, visit(entry.GetData()))
 			}

@@ -139,6 +139,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		IsDiskCritical:       isDiskCritical,
 		LongestSyncTicks:     h.slowness.longestSyncTicks.Load(),
 		AllowsQuorumReads:    h.config.VersionGate.IsActive(version.QuorumReads),
+		AllowsJointChanges:   h.config.VersionGate.IsActive(version.JointChanges),
 		IsLogNew:             h.startup.isLogNew,
 		RequiresConfirmation: h.confirmation.isPending.Load(),
 		ConfirmedBy:          *h.startup.confirmedBy.Load(),

@@ -53,6 +53,7 @@ type Host struct {
 	isDraining   atomic.Bool
 	// unreachableTick is when a peer last flagged its calls to this node as unanswered.
 	unreachableTick atomic.Int64
+	zones           atomic.Pointer[map[transport.NodeID]string]
 
 	// pendingDiskBytes is what the accepted entries have yet to write: once to the log, and once to a state machine.
 	pendingDiskBytes atomic.Int64

@@ -48,11 +48,17 @@ func (g *Group) SetTarget(nodes, retired []transport.NodeID, preferredLeader tra
 	g.publishTarget()
 }
 
+// SetZones sets membership.Target.Zones for the following calls of SetTarget.
+func (h *Host) SetZones(zones map[transport.NodeID]string) { h.zones.Store(&zones) }
+
 // publishTarget counts a banned node as retired.
 func (g *Group) publishTarget() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	target := g.target
+	if zones := g.host.zones.Load(); zones != nil {
+		target.Zones = *zones
+	}
 	for _, node := range target.Nodes {
 		if g.host.IsBanned(node) {
 			target.Retired = append(slices.Clip(target.Retired), node)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,10 +15,25 @@ type Target struct {
 	Nodes, Retired []transport.NodeID
 	// PreferredLeader is zero for any.
 	PreferredLeader transport.NodeID
+	// Zones has the nodes that declare a zone. It is immutable.
+	Zones map[transport.NodeID]string
 }
 
 func (t Target) includes(node transport.NodeID) bool {
 	return node != 0 && slices.Contains(t.Nodes, node) && !slices.Contains(t.Retired, node)
+}
+
+// hasVitalZone reports whether the loss of a declared zone would leave voters without a majority.
+func (t Target) hasVitalZone(voters []transport.NodeID) bool {
+	countsByZone := map[string]int{}
+	for _, node := range voters {
+		if zone := t.Zones[node]; zone != "" {
+			if countsByZone[zone]++; 2*countsByZone[zone] >= len(voters) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // GetMajorityCount returns the size of the smallest majority of Nodes.
@@ -39,7 +55,7 @@ const (
 
 // Step is a membership change, a leadership transfer, or neither.
 type Step struct {
-	Change     *raftpb.ConfChange
+	Change     raftpb.ConfChangeI
 	Transferee uint64
 }
 
@@ -56,10 +72,15 @@ type Planner struct {
 	GetHealth func(Member) Health
 	// IsServing reports whether a member answers index queries.
 	IsServing func(Member) bool
+	// AllowsJointChanges means that all nodes understand a joint configuration.
+	AllowsJointChanges bool
 }
 
 // PlanStep returns the zero Step if the target is reached, or no step is safe yet.
 func (p Planner) PlanStep() Step {
+	if p.State.IsJoint() {
+		return p.planJointEnd()
+	}
 	if len(p.Target.Nodes) > 0 {
 		if change := p.planChange(); change != nil {
 			return Step{Change: change}
@@ -79,13 +100,15 @@ func (p Planner) PlanStep() Step {
 	return Step{}
 }
 
-func (p Planner) planChange() *raftpb.ConfChange {
+func (p Planner) planChange() raftpb.ConfChangeI {
 	for _, member := range p.State.Members {
 		switch isIncluded := p.Target.includes(member.Node); {
 		case member.Learner && !isIncluded && p.canRemove(member):
 			return NewChange(raftpb.ConfChangeRemoveNode, member)
 		case member.Learner && isIncluded && p.GetHealth(member) >= Trailing:
-			return NewChange(raftpb.ConfChangeAddNode, member)
+			if change := p.planRoleChange(member); change != nil {
+				return change
+			}
 		case !member.Learner && slices.Contains(p.Target.Retired, member.Node) && p.canDemote(member):
 			return NewChange(raftpb.ConfChangeAddLearnerNode, member)
 		}
@@ -95,23 +118,80 @@ func (p Planner) planChange() *raftpb.ConfChange {
 			return NewChange(raftpb.ConfChangeAddLearnerNode, Member{ReplicaID: p.State.NextReplicaID, Node: node})
 		}
 	}
-	var leaving Member
-	for _, member := range p.State.Members {
-		if !member.Learner && !p.Target.includes(member.Node) && p.canDemote(member) && !p.isOnlyServingVoter(member) &&
-			(leaving.ReplicaID == 0 || p.GetHealth(member) < p.GetHealth(leaving)) {
-			leaving = member
+	for _, voter := range p.listLeavingVoters() {
+		if p.hasSurplusVoter() && p.canDemote(voter) && p.keepsServingVoter(p.State.beginTransition(voter).GetNextState()) {
+			if change := p.planRoleChange(voter); change != nil {
+				return change
+			}
 		}
-	}
-	if leaving.ReplicaID != 0 && p.hasSurplusVoter() {
-		return NewChange(raftpb.ConfChangeAddLearnerNode, leaving)
 	}
 	return nil
 }
 
-func (p Planner) isOnlyServingVoter(voter Member) bool {
-	return p.IsServing(voter) && !slices.ContainsFunc(p.State.Members, func(other Member) bool {
-		return other != voter && other.IsVoter() && p.IsServing(other)
+// listLeavingVoters returns the voters outside the target, the least healthy first.
+func (p Planner) listLeavingVoters() []Member {
+	voters := slices.DeleteFunc(slices.Clone(p.State.Members), func(member Member) bool {
+		return member.Learner || p.Target.includes(member.Node)
 	})
+	slices.SortStableFunc(voters, func(a, b Member) int { return cmp.Compare(p.GetHealth(a), p.GetHealth(b)) })
+	return voters
+}
+
+// planRoleChange promotes a learner or demotes a voter, or returns nil while that would make the group depend on one zone.
+// An odd number of voters stays odd if a second member can change too: half of an even number is no majority.
+func (p Planner) planRoleChange(member Member) raftpb.ConfChangeI {
+	allowsJoint := func(voterCount int) bool { return voterCount >= minJointVoterCount && voterCount%2 == 1 }
+	single := NewChange(getRoleChange(member), member)
+	if !p.AllowsJointChanges || !allowsJoint(p.State.CountVoters()) || !allowsJoint(len(p.Target.Nodes)) {
+		return single
+	}
+	for _, partner := range p.listPartners(member) {
+		next := p.State.beginTransition(member, partner).GetNextState()
+		if partner != member && p.hasHealthyQuorum(next) && p.keepsServingVoter(next) && p.keepsZoneTolerance(next) {
+			return NewJointChange(member, partner)
+		}
+	}
+	if p.keepsZoneTolerance(p.State.beginTransition(member).GetNextState()) {
+		return single
+	}
+	return nil
+}
+
+// listPartners returns the members whose role may change together with that of member, and may include member itself.
+func (p Planner) listPartners(member Member) (partners []Member) {
+	if member.Learner && p.State.CountVoters() < len(p.Target.Nodes) {
+		partners = slices.DeleteFunc(slices.Clone(p.State.Members), func(other Member) bool {
+			return !other.Learner || !p.Target.includes(other.Node) || p.GetHealth(other) < Trailing
+		})
+	}
+	return append(partners, p.listLeavingVoters()...)
+}
+
+// planJointEnd ignores the target, which the following steps approach. An Outgoing leader first hands over.
+func (p Planner) planJointEnd() Step {
+	next := p.State.GetNextState()
+	switch {
+	case !p.hasHealthyQuorum(next):
+		return Step{}
+	case next.FindReplica(p.Leader).IsVoter():
+		return Step{Change: NewJointEnd()}
+	}
+	p.State = next
+	return Step{Transferee: p.ChooseSuccessor().ReplicaID}
+}
+
+func (p Planner) hasHealthyQuorum(state AppliedState) bool { return state.HasQuorum(p.isHealthy) }
+
+// keepsServingVoter reports whether a voter of next answers index queries, or none does now.
+func (p Planner) keepsServingVoter(next AppliedState) bool {
+	isServingVoter := func(member Member) bool { return member.IsVoter() && p.IsServing(member) }
+	return slices.ContainsFunc(next.Members, isServingVoter) || !slices.ContainsFunc(p.State.Members, isServingVoter)
+}
+
+// keepsZoneTolerance reports whether next outlasts the loss of any zone, or the current voters or the target do not.
+func (p Planner) keepsZoneTolerance(next AppliedState) bool {
+	return !p.Target.hasVitalZone(ListVoterNodes(next.Members)) ||
+		p.Target.hasVitalZone(ListVoterNodes(p.State.Members)) || p.Target.hasVitalZone(p.Target.Nodes)
 }
 
 func (p Planner) hasSurplusVoter() bool { return p.State.CountVoters() > len(p.Target.Nodes) }
@@ -129,11 +209,14 @@ func (p Planner) canRemove(learner Member) bool {
 	return p.countHealthyVoters(learner) >= min(p.State.CountVoters(), p.Target.GetMajorityCount())
 }
 
-// countHealthyVoters counts the voters other than excluded that are caught up, and whose data will stay.
+// isHealthy reports whether member is caught up, and its data will stay.
+func (p Planner) isHealthy(member Member) bool {
+	return !slices.Contains(p.Target.Retired, member.Node) && p.GetHealth(member) >= Trailing
+}
+
 func (p Planner) countHealthyVoters(excluded Member) (healthyCount int) {
 	for _, member := range p.State.Members {
-		if !member.Learner && member != excluded && !slices.Contains(p.Target.Retired, member.Node) &&
-			p.GetHealth(member) >= Trailing {
+		if !member.Learner && member != excluded && p.isHealthy(member) {
 			healthyCount++
 		}
 	}

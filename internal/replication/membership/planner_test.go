@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -19,6 +17,7 @@ func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
 		p := Planner{
 			State:  NewInitialState(nodeSets.Draw(t, "voters")),
 			Leader: 1, Target: Target{Nodes: nodeSets.Draw(t, "target")},
+			AllowsJointChanges: rapid.Bool().Draw(t, "allowsJointChanges"),
 		}
 		var deadNode transport.NodeID
 		if last := p.State.Members[len(p.State.Members)-1]; last.ReplicaID >= 3 && !p.Target.includes(last.Node) {
@@ -40,11 +39,7 @@ func TestPlannerReachesTargetWithoutLosingItsMajority(t *testing.T) {
 				p.Leader = next.Transferee
 				continue
 			}
-			data, err := proto.Marshal(next.Change)
-			require.NoError(t, err)
-			var change *raftpb.ConfChange
-			p.State, change = p.State.ApplyChange(data)
-			require.NotNil(t, change)
+			require.True(t, applyChange(t, &p.State, next.Change))
 			require.True(t, p.State.FindReplica(p.Leader).IsVoter())
 			require.True(t, p.State.CountVoters() >= 3 || !p.State.FindNode(deadNode).IsVoter())
 		}

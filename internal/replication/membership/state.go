@@ -20,6 +20,8 @@ const (
 	InitialTerm = 1
 
 	appliedStateVersion = 1
+	// learnerRole is the stored role of a learner. That of a voter is twice its Transition.
+	learnerRole = 1
 	// MaxRaftValue bounds IDs, terms and indexes from peers, so that none
 	// overflows or collides with the IDs that Raft reserves.
 	MaxRaftValue = 1 << 62
@@ -37,6 +39,8 @@ type Member struct {
 	ReplicaID uint64
 	Node      transport.NodeID
 	Learner   bool
+	// Transition is Unchanged for a learner.
+	Transition Transition
 }
 
 // AppliedState is the Raft state that a state machine stores with its data.
@@ -71,11 +75,11 @@ func (s AppliedState) MarshalBinary() ([]byte, error) {
 func (s AppliedState) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, appliedStateVersion, s.Index, s.Term, s.NextReplicaID, uint64(len(s.Members)))
 	for _, member := range s.Members {
-		var learner uint64
+		role := uint64(member.Transition) << 1
 		if member.Learner {
-			learner = 1
+			role = learnerRole
 		}
-		buffer = wire.AppendUvarints(buffer, member.ReplicaID, uint64(member.Node), learner)
+		buffer = wire.AppendUvarints(buffer, member.ReplicaID, uint64(member.Node), role)
 	}
 	return buffer
 }
@@ -88,9 +92,11 @@ func (s *AppliedState) UnmarshalBinary(data []byte) error {
 	}
 	state := AppliedState{Index: reader.ReadUvarint(), Term: reader.ReadUvarint(), NextReplicaID: reader.ReadUvarint()}
 	for range reader.ReadListLength(3) {
-		state.Members = append(state.Members, Member{
-			reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint() != 0,
-		})
+		id, node, role := reader.ReadUvarint(), transport.NodeID(reader.ReadUvarint()), reader.ReadUvarint()
+		if role != learnerRole && (role&1 != 0 || role>>1 > uint64(Outgoing)) {
+			return fmt.Errorf("applied state has role %d for replica %d, expected 0, 1, 2 or 4", role, id)
+		}
+		state.Members = append(state.Members, Member{id, node, role == learnerRole, Transition(role >> 1)})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode applied state: %w", err)
@@ -113,6 +119,10 @@ func (s AppliedState) Validate() error {
 	}
 	if s.CountVoters() == 0 {
 		return fmt.Errorf("applied state has no voter among %d members", len(s.Members))
+	}
+	if !s.hasValidTransitions() {
+		return fmt.Errorf("applied state has members %+v, expected two in transition, and %d or more voters before and after",
+			s.Members, minJointVoterCount)
 	}
 	return nil
 }
@@ -150,7 +160,7 @@ func ListVoterNodes(members []Member) (nodes []transport.NodeID) {
 	return nodes
 }
 
-// CountVoters returns the number of members that are not learners.
+// CountVoters returns the number of members that are not learners. Use HasQuorum for a majority.
 func (s AppliedState) CountVoters() (count int) {
 	for _, member := range s.Members {
 		if !member.Learner {
@@ -163,11 +173,18 @@ func (s AppliedState) CountVoters() (count int) {
 // NewConfState returns the members in Raft's form.
 func (s AppliedState) NewConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
+	isJoint := s.IsJoint()
 	for _, member := range s.Members {
-		if member.Learner {
+		switch {
+		case member.Learner:
 			state.Learners = append(state.Learners, member.ReplicaID)
-		} else {
+		case member.Transition == Outgoing:
+			state.LearnersNext = append(state.LearnersNext, member.ReplicaID)
+		default:
 			state.Voters = append(state.Voters, member.ReplicaID)
+		}
+		if isJoint && member.IsVoter() && member.Transition != Incoming {
+			state.VotersOutgoing = append(state.VotersOutgoing, member.ReplicaID)
 		}
 	}
 	return state
@@ -183,9 +200,12 @@ func NewChange(kind raftpb.ConfChangeType, member Member) *raftpb.ConfChange {
 // ApplyChange returns the state after a membership entry, and the
 // change to pass to Raft. Every replica ignores an invalid entry alike, and
 // then the change is nil.
-func (s AppliedState) ApplyChange(data []byte) (AppliedState, *raftpb.ConfChange) {
+func (s AppliedState) ApplyChange(entry *raftpb.Entry) (AppliedState, raftpb.ConfChangeI) {
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		return s.applyJointChange(entry.GetData())
+	}
 	change := &raftpb.ConfChange{}
-	if proto.Unmarshal(data, change) != nil || len(change.GetContext()) != 8 {
+	if s.IsJoint() || proto.Unmarshal(entry.GetData(), change) != nil || len(change.GetContext()) != 8 {
 		return s, nil
 	}
 	member := Member{

@@ -7,7 +7,9 @@ import (
 )
 
 // IsMembershipEntry reports whether entry holds a membership change.
-func IsMembershipEntry(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
+func IsMembershipEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryConfChange || entry.GetType() == raftpb.EntryConfChangeV2
+}
 
 // IsCommand reports whether entry holds the data of a Propose.
 func IsCommand(entry *raftpb.Entry) bool {

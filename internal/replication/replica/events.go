@@ -41,6 +41,8 @@ type Environment struct {
 	LongestSyncTicks int64
 	// AllowsQuorumReads means that all nodes understand KindBoundRequest. Once true, it stays true.
 	AllowsQuorumReads bool
+	// AllowsJointChanges means that all nodes understand a joint configuration.
+	AllowsJointChanges bool
 	// IsLogNew means that this process created the log.
 	IsLogNew bool
 	// RequiresConfirmation means that the log may be out of date, so the replica is silent until Confirm.
@@ -158,7 +160,7 @@ type (
 		Results []any
 		State   membership.AppliedState
 		// Change is that of a valid membership entry.
-		Change *raftpb.ConfChange
+		Change raftpb.ConfChangeI
 	}
 	// ReadFinished gives the first Entries of Effects.Read, or none if they have left the log.
 	ReadFinished struct {

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lagbound/lagbound/internal/base/lineage"
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -38,12 +37,12 @@ func (r *Replica) handleForce(e Force) {
 	next := wal.EntryID{Index: r.lastIndex + 1, Term: r.hardState.Term + r.chooseTermStep(lineage.BranchTermGap)}
 	var entries []*raftpb.Entry
 	for _, change := range r.listForcedChanges(e.Tail, e.Survivors) {
-		data, err := proto.Marshal(change)
+		kind, data, err := raftpb.MarshalConfChange(change)
 		if err != nil {
 			r.fail(err)
 			return
 		}
-		entries = append(entries, wal.NewEntry(next, raftpb.EntryConfChange, data))
+		entries = append(entries, wal.NewEntry(next, kind, data))
 		next.Index++
 	}
 	entries = append(entries, wal.NewEntry(next, raftpb.EntryNormal, e.Command))
@@ -73,9 +72,12 @@ func (r *Replica) appendWithoutLeader(minTerm uint64, previous wal.EntryID, entr
 	r.suspectLeader()
 }
 
-// listForcedChanges makes this replica a voter first, because a group always needs one.
-func (r *Replica) listForcedChanges(tail membership.AppliedState, survivors []transport.NodeID) []*raftpb.ConfChange {
-	changes := []*raftpb.ConfChange{membership.NewChange(raftpb.ConfChangeAddNode, tail.FindReplica(r.id))}
+// listForcedChanges makes this replica a voter before any removal, because a group always needs one.
+func (r *Replica) listForcedChanges(tail membership.AppliedState, survivors []transport.NodeID) (changes []raftpb.ConfChangeI) {
+	if tail.IsJoint() {
+		changes = append(changes, membership.NewJointEnd())
+	}
+	changes = append(changes, membership.NewChange(raftpb.ConfChangeAddNode, tail.FindReplica(r.id)))
 	for _, member := range tail.Members {
 		if member.ReplicaID != r.id && !slices.Contains(survivors, member.Node) {
 			changes = append(changes, membership.NewChange(raftpb.ConfChangeRemoveNode, member))

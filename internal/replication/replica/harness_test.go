@@ -168,7 +168,7 @@ func (d *driver) applyEntries() {
 		entry := applied.Entries[0]
 		d.state.Index, d.state.Term = index, entry.GetTerm()
 		if IsMembershipEntry(entry) {
-			d.state, applied.Change = d.state.ApplyChange(entry.GetData())
+			d.state, applied.Change = d.state.ApplyChange(entry)
 		} else if IsCommand(entry) {
 			applied.Results = []any{string(entry.GetData())}
 		}

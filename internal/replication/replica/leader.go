@@ -81,19 +81,13 @@ func (r *Replica) hasRecentMajority() bool { return r.hasRecentMajorityWithout(0
 
 // hasRecentMajorityWithout is hasRecentMajority without the followers that have any of the excluded flags.
 func (r *Replica) hasRecentMajorityWithout(excluded Flags) bool {
-	count := 0
-	for _, member := range r.applied.Members {
-		if !member.IsVoter() {
-			continue
-		}
+	return r.applied.HasQuorum(func(member membership.Member) bool {
 		if member.ReplicaID == r.id {
-			count++
-		} else if f := r.getFollower(member.ReplicaID); !f.flags.Has(excluded) &&
-			r.countTicksSince(max(f.responseTick, r.leadership.firstTick)) <= ElectionTicks {
-			count++
+			return true
 		}
-	}
-	return 2*count > r.applied.CountVoters()
+		f := r.getFollower(member.ReplicaID)
+		return !f.flags.Has(excluded) && r.countTicksSince(max(f.responseTick, r.leadership.firstTick)) <= ElectionTicks
+	})
 }
 
 // resignLeadership steps down and tells the followers. If they still hear this
@@ -130,7 +124,10 @@ func (r *Replica) newPlanner() membership.Planner {
 			target.PreferredLeader = 0
 		}
 	}
-	return membership.Planner{State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth, IsServing: r.isServing}
+	return membership.Planner{
+		State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth, IsServing: r.isServing,
+		AllowsJointChanges: r.environment.AllowsJointChanges,
+	}
 }
 
 func (r *Replica) takeStep(next membership.Step) {

@@ -27,9 +27,10 @@ type readModel struct {
 	isolatedNodes, unsyncedNodes, unappliedNodes uint64
 
 	// rollbacks is nil in the schedules without reboots.
-	rollbacks *rollbackModel
+	rollbacks          *rollbackModel
+	allowsJointChanges bool
 
-	passedCount, followerCommitCount int
+	passedCount, followerCommitCount, jointCount int
 }
 
 // drawNodes sets the bit of each node with a probability of 1/period.
@@ -51,10 +52,21 @@ func (m *readModel) changeMembership(d *driver) {
 	if member.IsVoter() {
 		kind = raftpb.ConfChangeAddLearnerNode
 	}
-	if member.ReplicaID != r.id {
-		r.takeStep(membership.Step{Change: membership.NewChange(kind, member)})
-		d.step(SetTarget{})
+	var change raftpb.ConfChangeI = membership.NewChange(kind, member)
+	switch partner := r.applied.Members[m.random.IntN(len(r.applied.Members))]; {
+	case r.applied.IsJoint():
+		if r.applied.FindReplica(r.id).Transition == membership.Outgoing {
+			return
+		}
+		change = membership.NewJointEnd()
+		m.jointCount++
+	case m.allowsJointChanges && m.random.IntN(4) > 0:
+		change = membership.NewJointChange(member, partner) // The replicas ignore an invalid one.
+	case member.ReplicaID == r.id:
+		return
 	}
+	r.takeStep(membership.Step{Change: change})
+	d.step(SetTarget{})
 }
 
 func (m *readModel) deliverReachableMessage() {
@@ -167,17 +179,27 @@ func (m *readModel) checkReads(d *driver) {
 	})
 }
 
-func runReadModels(t *testing.T, hasRollbacks bool) {
+// runReadModels returns how often a leader has proposed the end of a joint configuration.
+func runReadModels(t *testing.T, hasRollbacks, allowsJointChanges bool) (jointCount int) {
 	passedCount, followerCommitCount := 0, 0
 	for seed := range *seedCount {
-		m := readModel{reads: map[*driver][]modelRead{}, committedTerms: map[uint64]uint64{}}
+		m := readModel{reads: map[*driver][]modelRead{}, committedTerms: map[uint64]uint64{}, allowsJointChanges: allowsJointChanges}
 		m.random, m.appliedTerms = rand.New(rand.NewPCG(seed, 1)), map[uint64]uint64{}
 		if hasRollbacks {
 			m.rollbacks = newRollbackModel()
 		}
 		nodeCount := []int{3, 3, 4, 5}[seed%4]
+		if allowsJointChanges {
+			nodeCount = 4 + int(seed%2)
+		}
 		for i := range nodeCount {
 			d := newDriver(t, transport.NodeID(i+1), nodeCount)
+			if allowsJointChanges {
+				for j := 3; j < nodeCount; j++ {
+					d.state.Members[j].Learner = true
+				}
+				d.crash()
+			}
 			d.environment.AllowsQuorumReads = m.random.IntN(4) > 0
 			m.drivers = append(m.drivers, d)
 		}
@@ -185,12 +207,20 @@ func runReadModels(t *testing.T, hasRollbacks bool) {
 			m.takeStep(seed%8 > 1 && seed%16 != 3)
 		}
 		passedCount, followerCommitCount = passedCount+m.passedCount, followerCommitCount+m.followerCommitCount
+		jointCount += m.jointCount
 	}
 	t.Logf("%d reads passed, and followers committed first %d times", passedCount, followerCommitCount)
 	require.Greater(t, passedCount, 50*int(*seedCount))
 	require.Greater(t, followerCommitCount, int(*seedCount))
+	return jointCount
 }
 
-func TestReadsCoverEveryEarlierCommit(t *testing.T) { runReadModels(t, false) }
+func TestReadsCoverEveryEarlierCommit(t *testing.T) { runReadModels(t, false, false) }
 
-func TestReadsCoverTheCommitsOfRolledBackDisks(t *testing.T) { runReadModels(t, true) }
+func TestReadsCoverTheCommitsOfRolledBackDisks(t *testing.T) { runReadModels(t, true, false) }
+
+func TestReadsCoverEveryEarlierCommitOfJointConfigurations(t *testing.T) {
+	for _, hasRollbacks := range []bool{false, true} {
+		require.Greater(t, runReadModels(t, hasRollbacks, true), int(*seedCount)/4)
+	}
+}

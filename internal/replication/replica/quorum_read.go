@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // In a quorum read, a replica asks all other voters for their bounds, and its read index is the highest of the first
@@ -55,8 +57,9 @@ type pendingRead struct {
 // computeIndex returns zero unless the bounds prove a read index. Only an entry of the
 // current term covers the commits of earlier ones, so a bound of zero proves nothing.
 func (r *Replica) computeIndex(p *pendingRead) uint64 {
+	hasReported := func(member membership.Member) bool { return slices.Contains(p.voterIDs, member.ReplicaID) }
 	switch {
-	case 2*len(p.voterIDs) <= r.applied.CountVoters():
+	case !r.applied.HasQuorum(hasReported):
 		return 0
 	case !r.mayFollowersCommit():
 		return p.leaderBound
@@ -67,6 +70,7 @@ func (r *Replica) computeIndex(p *pendingRead) uint64 {
 }
 
 // mayFollowersCommit reports whether the voters are a majority without their leader.
+// Each half of a joint configuration has three or more voters, so they are then a majority of both.
 func (r *Replica) mayFollowersCommit() bool { return r.applied.CountVoters() >= 3 }
 
 // resetQuorumReads follows a change of the term or the membership.
@@ -112,7 +116,7 @@ func (r *Replica) hashVoters() (hash uint64) {
 	}
 	for _, member := range r.applied.Members {
 		if member.IsVoter() {
-			hash = (hash + member.ReplicaID) * multiplier
+			hash = (hash + member.ReplicaID<<2 + uint64(member.Transition)) * multiplier
 		}
 	}
 	return hash

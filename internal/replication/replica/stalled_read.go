@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // Raft serves no read index before a leader's first commit, which never happens while its majority needs a follower
@@ -45,13 +47,10 @@ func (r *Replica) confirmStalledRead(from, context uint64) {
 		return
 	}
 	r.getFollower(from).stalledReadContext = context
-	confirmationCount := 0
-	for _, member := range r.applied.Members {
-		if member.IsVoter() && (member.ReplicaID == r.id || r.getFollower(member.ReplicaID).stalledReadContext == context) {
-			confirmationCount++
-		}
+	hasConfirmed := func(member membership.Member) bool {
+		return member.ReplicaID == r.id || r.getFollower(member.ReplicaID).stalledReadContext == context
 	}
-	if 2*confirmationCount > r.applied.CountVoters() && r.isStalled() {
+	if r.applied.HasQuorum(hasConfirmed) && r.isStalled() {
 		read := ReadIndex{ID: r.leadership.stalledRead.id, Index: r.hardState.Commit}
 		if low, high := read.Index+1, r.leadership.firstIndex; low < high {
 			read.Undecided = Undecided{Low: low, High: high, Term: r.hardState.Term}

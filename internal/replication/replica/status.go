@@ -31,6 +31,7 @@ func (s Status) ToShardInfo(id uint64, keyRange *peerpb.Range) *peerpb.ShardInfo
 	for _, member := range s.Members {
 		info.Members = append(info.Members, &peerpb.Member{
 			Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner,
+			Transition: uint32(member.Transition),
 		})
 	}
 	return info

@@ -30,6 +30,7 @@ const (
 type machine struct {
 	cluster *cluster
 	name    string
+	zone    string
 	host    *network.Host
 	disk    *disk.Disk
 	client  *checker.Client
@@ -70,6 +71,9 @@ func (c *cluster) addMachine() *machine {
 		cluster: c, name: fmt.Sprint("n", len(c.machines)+1), host: c.network.AddHost(), disk: disk.New(),
 		boot: boot{runDisk: disk.New()},
 	}
+	if c.usesZones {
+		m.zone = zoneNames[len(c.machines)%len(zoneNames)]
+	}
 	m.client, m.operator, m.stepDelays =
 		m.connectFrom(c.clientHost), m.connectFrom(c.operatorHost).Service, map[string]time.Duration{}
 	c.machines = append(c.machines, m)
@@ -92,7 +96,7 @@ func (m *machine) SampleStatus(ctx context.Context)     { m.client.GetStatus(ctx
 func (m *machine) newConfig() node.Config {
 	c := m.cluster
 	config := node.Config{
-		Name: m.name, DataDirectory: dataDirectory, MemoryLimit: memoryLimit, ReplaceAfter: c.replaceAfter,
+		Name: m.name, Zone: m.zone, DataDirectory: dataDirectory, MemoryLimit: memoryLimit, ReplaceAfter: c.replaceAfter,
 		HTTPAddress: m.host.FormatAddress(httpPort), GRPCAddress: m.host.FormatAddress(grpcPort),
 		PeerAddress: m.host.FormatAddress(peerPort), ChangeRetention: c.changeRetention, ChangeRetentionBytes: 2 << 30,
 		Logger: m.newLogger(), FS: m.disk, Listen: m.host.Listen, DialPeer: m.host.Dial, SkipsCloseOnRestart: true,

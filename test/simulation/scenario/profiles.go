@@ -31,6 +31,9 @@ func getProfiles() map[string]profile {
 			s.endsWithRollback, s.electsDuringInstalls = true, true
 		}},
 		"overtaken-snapshot": {truncateSoon, (*cluster).overtakeSnapshotWithEntries},
+		"zone-outages": {
+			func(s *settings) { runOnce(s); s.usesZones, s.replaceAfter = true, 2*time.Second }, (*cluster).failZonesDuringMoves,
+		},
 	}
 }
 

@@ -39,6 +39,8 @@ type settings struct {
 	usesText bool
 	// usesEvents adds source versions, increments and updates by filter.
 	usesEvents bool
+	// usesZones puts the nodes in zoneNames, in turn.
+	usesZones bool
 }
 
 func drawSettings() settings {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -165,13 +166,17 @@ func listVoters(replicas []survivingReplica) (voters []transport.NodeID) {
 // hasUsableMajority reports whether replicas are a majority of their voters.
 // An unconfirmed copy does not count, because it would await a lost voter for ever.
 func hasUsableMajority(replicas []survivingReplica) bool {
-	voters, usableCount := listVoters(replicas), 0
-	for _, replica := range replicas {
-		if slices.Contains(voters, replica.node) && !replica.UnconfirmedCopy {
-			usableCount++
-		}
+	var state membership.AppliedState
+	for _, member := range findNewestInfo(replicas).GetMembers() {
+		state.Members = append(state.Members, membership.Member{
+			Node: transport.NodeID(member.Node), Learner: member.Learner, Transition: membership.Transition(member.Transition),
+		})
 	}
-	return 2*usableCount > len(voters)
+	return state.HasQuorum(func(voter membership.Member) bool {
+		return slices.ContainsFunc(replicas, func(replica survivingReplica) bool {
+			return replica.node == voter.Node && !replica.UnconfirmedCopy
+		})
+	})
 }
 
 // hasLostMajority reports whether group id has lost a voter, and its usable replicas are no majority.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -34,6 +35,16 @@ func planRecovery(
 		responses[transport.NodeID(i+1)] = &peerpb.InspectSurvivorResponse{State: state.Data, Replicas: replicas, ListsFields: true}
 	}
 	return newRecoveryPlan(responses, nil)
+}
+
+func TestJointConfigurationIsLostWithEitherMajority(t *testing.T) {
+	replica := newSurvivingReplica(1, record.FullRange)
+	replicas := []survivingReplica{{1, replica}, {2, replica}, {3, replica}}
+	require.True(t, hasUsableMajority(replicas))
+	for _, member := range replica.Shard.Members[:2] {
+		member.Transition = uint32(membership.Outgoing)
+	}
+	require.False(t, hasUsableMajority(replicas))
 }
 
 func TestRecoveryPrefersTheLaterTermToTheLongerLog(t *testing.T) {
