@@ -76,10 +76,11 @@ func (m *Manager) startDecommission(ctx context.Context, name string) (id transp
 		if id = node.ID; node.Decommissioning {
 			return nil
 		}
-		if err := m.newReportedModel(state, reports).CheckDecommission(placement.NodeID(id)); err != nil {
+		model := m.newReportedModel(state, reports)
+		if err := model.CheckDecommission(placement.NodeID(id)); err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
 		}
-		node.Decommissioning = true
+		node.Decommissioning, node.KeepsZones = true, model.CanKeepZones(placement.NodeID(id))
 		return nil
 	})
 	return id, err

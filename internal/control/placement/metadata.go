@@ -8,6 +8,7 @@ import (
 // PlanMetadata returns the next target of the metadata group. While one of its voters is decommissioning,
 // the target loses the nodes that went down before they could vote, if ReplicaCount nodes remain in it.
 // It returns target while the next would include a node that MayBeHung: the group could come to need that node's vote.
+// It also does while the next would depend on one zone only because nodes are down.
 func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 	p, next := newPlanner(c), c.PlaceMetadata(target)
 	if c.Stable && slices.ContainsFunc(voters, p.isDecommissioning) {
@@ -18,6 +19,19 @@ func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 	}
 	if slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.MayBeHung && slices.Contains(next, node.ID) }) {
 		return target
+	}
+	givesUpZone := func(id NodeID) bool { return p.isDecommissioning(id) && !p.nodesByID[id].KeepsZones }
+	if p.findVitalZone(next) != "" && p.findVitalZone(target) == "" && !slices.ContainsFunc(voters, givesUpZone) {
+		returned := *c
+		returned.Nodes = slices.Clone(c.Nodes)
+		for i, node := range returned.Nodes {
+			if p.isEligible(node.ID) {
+				returned.Nodes[i].Downtime = 0
+			}
+		}
+		if p.findVitalZone(returned.PlaceMetadata(target)) == "" {
+			return target
+		}
 	}
 	return next
 }

@@ -58,6 +58,8 @@ type Node struct {
 	// Full nodes receive no replica, whatever their record count.
 	Full            bool
 	Decommissioning bool
+	// KeepsZones makes the decommission wait for nodes that are down, rather than give a zone a majority.
+	KeepsZones bool
 	// IsSpare keeps a node without a Copyset idle until it succeeds a lost node.
 	IsSpare bool
 	// Copyset is assigned by Plan. 0 means none.

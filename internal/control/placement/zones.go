@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // isInLayout reports whether node should hold replicas if it is live. A node that
 // is down without a copyset has a successor, or has never held a replica.
@@ -65,6 +68,19 @@ func (p *planner) updateAwaitedNodes() (hasChanged bool) {
 
 func (p *planner) isAwaited(node *Node) bool {
 	return !node.isLive() && p.isZoneAwaited[node.Zone] && p.isInLayout(node)
+}
+
+// CanKeepZones returns Node.KeepsZones for a decommission of id that starts now. It is
+// false while all other nodes of some zone are down, because the operator may be giving that zone up.
+func (c *Cluster) CanKeepZones(id NodeID) bool {
+	p := newPlanner(c)
+	hasLiveNode := map[string]bool{}
+	for _, node := range p.Nodes {
+		if node.ID != id && node.Zone != "" && p.isInLayout(&node) {
+			hasLiveNode[node.Zone] = hasLiveNode[node.Zone] || node.isLive()
+		}
+	}
+	return len(hasLiveNode) > 0 && !slices.Contains(slices.Collect(maps.Values(hasLiveNode)), false)
 }
 
 // findVitalZone returns a declared zone whose loss would leave nodes without a majority, or "".

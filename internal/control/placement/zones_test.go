@@ -67,12 +67,49 @@ func TestDecommissionGivesUpALostZone(t *testing.T) {
 	for i := range s.Nodes {
 		if node := &s.Nodes[i]; !node.isLive() {
 			require.NoError(t, s.CheckDecommission(node.ID))
-			node.Decommissioning = true
+			node.Decommissioning, node.KeepsZones = true, s.CanKeepZones(node.ID)
 			s.converge()
 			require.Empty(t, s.listShardsOn(node.ID))
 		}
 	}
 	require.Regexp(t, "the loss of zone [ab] would stop shards", s.joinWarnings())
+}
+
+func TestDecommissionWaitsForAZoneThatFailsMeanwhile(t *testing.T) {
+	for _, isLeavingNodeDown := range []bool{false, true} {
+		for stepCount := range 4 {
+			s := newSimulation(t, 1, threeZones, 6, 3).initialize(12, 200_000)
+			leaving, other := s.findNode(2), s.findNode(5)
+			require.Equal(t, []string{"c", "c"}, []string{leaving.Zone, other.Zone})
+			metadata := []NodeID{1, 2, 3}
+			leaving.Decommissioning, leaving.KeepsZones = true, s.CanKeepZones(leaving.ID)
+			for range stepCount {
+				s.step()
+			}
+			if other.Downtime = time.Hour; isLeavingNodeDown {
+				leaving.Downtime = time.Hour
+			}
+			s.converge()
+			require.NotContains(t, s.joinWarnings(), "the loss of zone")
+			require.Len(t, s.Shards, 12)
+			require.Equal(t, metadata, s.PlanMetadata(metadata, metadata))
+
+			other.Downtime = 0
+			s.converge()
+			require.Empty(t, s.listShardsOn(leaving.ID))
+			require.NotContains(t, s.joinWarnings(), "the loss of zone")
+			require.NotContains(t, s.PlanMetadata(metadata, metadata), leaving.ID)
+		}
+	}
+}
+
+func TestMetadataGroupDoesNotGrowIntoOneZoneWhileANodeIsDown(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 5, 3).initialize(5, 1000)
+	metadata := []NodeID{1, 2, 3}
+	s.findNode(5).Downtime = time.Second
+	require.Equal(t, metadata, s.PlanMetadata(metadata, metadata))
+	s.findNode(5).Downtime = 0
+	require.Len(t, s.PlanMetadata(metadata, metadata), 5)
 }
 
 func TestRepairStopsAtTheSafeFill(t *testing.T) {
