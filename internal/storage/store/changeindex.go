@@ -11,8 +11,11 @@ const (
 	// After every mergeIntervalCount chunks, the runs before the latest that many
 	// are merged up to maxRunCost. A chunk costs its size with its embeddings, or minChunkCost.
 	mergeIntervalCount = 256
-	maxRunCost         = 512 << 10
-	minChunkCost       = 2 << 10
+	// The intervals of all logs add up to maxTotalIntervalCount, unless each is minMergeIntervalCount.
+	// A log has room for three intervals of runs, which no memory budget covers.
+	maxTotalIntervalCount, minMergeIntervalCount = 32 * mergeIntervalCount, 8
+	maxRunCost                                   = 512 << 10
+	minChunkCost                                 = 2 << 10
 )
 
 // chunkRun is consecutive chunks in one segment, which are found by following
@@ -53,18 +56,18 @@ func (l changeLog) findRun(sequence uint64) (chunkRun, bool) {
 	return chunkRun{}, false
 }
 
-func (l changeLog) appendRun(run chunkRun) changeLog {
+func (l changeLog) appendRun(run chunkRun, intervalCount int) changeLog {
 	if l.getLastRun().lastSequence >= run.firstSequence {
 		// The chunk repeats sequences, and its pointer leads to a dropped chunk.
 		l.runs, run.cost = slices.Clone(l.runs[:l.countRunsBefore(run.firstSequence)]), maxRunCost
 	}
 	l.runs = append(l.runs, run)
-	if l.unmergedCount++; l.unmergedCount < mergeIntervalCount || len(l.runs) <= mergeIntervalCount {
+	if l.unmergedCount++; l.unmergedCount < intervalCount || len(l.runs) <= intervalCount {
 		return l
 	}
-	merged := make([]chunkRun, 0, len(l.runs)+mergeIntervalCount)
+	merged := make([]chunkRun, 0, len(l.runs)+intervalCount)
 	for i, next := range l.runs {
-		if last := len(merged) - 1; last >= 0 && i < len(l.runs)-mergeIntervalCount && merged[last].canAppend(next) {
+		if last := len(merged) - 1; last >= 0 && i < len(l.runs)-intervalCount && merged[last].canAppend(next) {
 			merged[last] = chunkRun{merged[last].firstSequence, next.lastSequence, merged[last].cost + next.cost, next.last}
 		} else {
 			merged = append(merged, next)
@@ -78,42 +81,43 @@ func (r chunkRun) canAppend(next chunkRun) bool {
 }
 
 // editChangeLogs returns a copy of logs with an edit's chunks and truncations.
-func editChangeLogs(logs map[uint64]changeLog, e *edit) map[uint64]changeLog {
-	logs = cloneMap(logs)
+func editChangeLogs(logs logTable, e *edit) logTable {
+	changed := map[uint64]changeLog{}
+	intervalCount := min(max(maxTotalIntervalCount/max(logs.logCount, 1), minMergeIntervalCount), mergeIntervalCount)
+	getLog := func(shardID uint64) changeLog {
+		if log, isChanged := changed[shardID]; isChanged {
+			return log
+		}
+		return logs.getLog(shardID)
+	}
 	for _, chunk := range e.chunks {
-		logs[chunk.shardID] = logs[chunk.shardID].appendRun(chunk.run)
+		changed[chunk.shardID] = getLog(chunk.shardID).appendRun(chunk.run, intervalCount)
 	}
 	for _, truncated := range e.truncations {
-		log := logs[truncated.shardID]
+		log := getLog(truncated.shardID)
 		log.runs = log.runs[log.countRunsBefore(truncated.sequence+1):]
-		if logs[truncated.shardID] = log; len(log.runs) == 0 {
-			delete(logs, truncated.shardID)
-		}
+		changed[truncated.shardID] = log
 	}
-	return logs
+	return logs.replaceLogs(changed)
 }
 
-// removeDanglingRuns drops the runs in deleted segments from logs that no view shares yet.
+// removeDanglingRuns returns logs without the runs in deleted segments. No view may share logs yet.
 // Recovery merges runs at other chunks than the commits did. Where a chunk repeats sequences,
 // it can therefore keep a part of a run that the commit dropped whole.
-func removeDanglingRuns(logs map[uint64]changeLog, isPresent map[datalog.Slot]bool) {
-	for shardID, log := range logs {
+func removeDanglingRuns(logs logTable, isPresent map[datalog.Slot]bool) logTable {
+	changed := map[uint64]changeLog{}
+	for shardID, log := range logs.iterateLogs() {
 		log.runs = slices.DeleteFunc(log.runs, func(run chunkRun) bool { return !isPresent[run.last.Slot] })
-		logs[shardID] = log
-		if len(log.runs) == 0 {
-			delete(logs, shardID)
-		}
+		changed[shardID] = log
 	}
+	return logs.replaceLogs(changed)
 }
 
-// removeChangesUpTo truncates a log that no view shares yet at exactly sequence, even inside a run.
-func removeChangesUpTo(logs map[uint64]changeLog, shardID, sequence uint64) {
-	log := logs[shardID]
-	log.runs = log.runs[log.countRunsBefore(sequence+1):]
-	if len(log.runs) == 0 {
-		delete(logs, shardID)
-		return
+// removeChangesUpTo returns logs with one truncated at exactly sequence, even inside a run. No view may share logs yet.
+func removeChangesUpTo(logs logTable, shardID, sequence uint64) logTable {
+	log := logs.getLog(shardID)
+	if log.runs = log.runs[log.countRunsBefore(sequence+1):]; len(log.runs) > 0 {
+		log.runs[0].firstSequence = max(log.runs[0].firstSequence, sequence+1)
 	}
-	log.runs[0].firstSequence = max(log.runs[0].firstSequence, sequence+1)
-	logs[shardID] = log
+	return logs.replaceLogs(map[uint64]changeLog{shardID: log})
 }

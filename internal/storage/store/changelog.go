@@ -88,11 +88,11 @@ func (b *Batch) AppendChanges(shardID uint64, writer *ChangeWriter) {
 	}
 }
 
-func (b *Batch) encodeChunks(frame *datalog.Frame, logs map[uint64]changeLog) {
+func (b *Batch) encodeChunks(frame *datalog.Frame, logs logTable) {
 	blobs := b.blobs
 	for i := range b.chunks {
 		pending := &b.chunks[i]
-		previous := logs[pending.shardID].getLastRun().last
+		previous := logs.getLog(pending.shardID).getLastRun().last
 		for _, earlier := range b.edit.chunks {
 			if earlier.shardID == pending.shardID {
 				previous = earlier.run.last
@@ -203,7 +203,7 @@ func (v *View) scanChanges(
 // that came from a snapshot also holds the changes of its ancestors.
 func (v *version) findRun(logs []Ancestor, sequence uint64) (chunkRun, Ancestor, bool) {
 	for _, log := range logs {
-		if run, exists := v.logs[log.ShardID].findRun(sequence); exists && sequence <= log.LastSequence {
+		if run, exists := v.logs.getLog(log.ShardID).findRun(sequence); exists && sequence <= log.LastSequence {
 			return run, log, true
 		}
 	}

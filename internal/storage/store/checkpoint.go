@@ -78,7 +78,7 @@ func (s *Store) describeCurrent() (base *edit, position datalog.Position, tables
 		base.states = append(base.states, stateChange{id, s.current.states.getState(id)})
 	}
 	base.collectEpochChanges(&stateTable{})
-	for id, log := range s.current.logs {
+	for id, log := range s.current.logs.iterateLogs() {
 		for _, run := range log.runs {
 			base.chunks = append(base.chunks, loggedChunk{id, run})
 		}

@@ -26,7 +26,7 @@ func KeepAllChanges(*ShardState) uint64 { return 0 }
 func (s *Store) deleteGarbageLocked(getTruncationPoint func(*ShardState) uint64) error {
 	batch := s.NewBatch()
 	var states []*ShardState
-	var logs map[uint64]changeLog
+	var logs logTable
 	err := s.WithView(func(view *View) (err error) {
 		if states, err = view.ListStates(); err != nil {
 			return err
@@ -130,7 +130,7 @@ func removeReferencedGroups(groups []resultstore.Group, states []*ShardState) []
 }
 
 func listTruncations(
-	logs map[uint64]changeLog, states []*ShardState, getTruncationPoint func(*ShardState) uint64,
+	logs logTable, states []*ShardState, getTruncationPoint func(*ShardState) uint64,
 ) (truncations []truncation) {
 	points := map[uint64]uint64{}
 	for _, state := range states {
@@ -142,7 +142,7 @@ func listTruncations(
 			}
 		}
 	}
-	for shardID, log := range logs {
+	for shardID, log := range logs.iterateLogs() {
 		point, isReferenced := points[shardID]
 		if !isReferenced {
 			point = log.getLastRun().lastSequence

@@ -28,7 +28,7 @@ type StagedSnapshot struct {
 	table       *keydir.Table
 	blobBytes   map[datalog.Slot]int64
 	blobSamples []blobSample
-	logs        map[uint64]changeLog
+	logs        logTable
 	// digestSum is Digest.Sum of the records received.
 	digestSum uint64
 	// copiedResultBytes is the size of the results that Install writes again.

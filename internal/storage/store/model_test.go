@@ -226,7 +226,7 @@ func (m *modelShard) checkRecords(t testing.TB, view *View) {
 
 // checkChanges requires that the retained changes are readable and consecutive.
 func checkChanges(t testing.TB, view *View, state *ShardState) {
-	for _, run := range view.pin.logs[state.ID].runs {
+	for _, run := range view.pin.logs.getLog(state.ID).runs {
 		if run.lastSequence > state.Sequence {
 			continue
 		}

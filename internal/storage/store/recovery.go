@@ -154,14 +154,14 @@ func (s *Store) replayLog() error {
 		}
 	}
 	s.current.end, s.current.undo = end, &undoNode{}
-	removeDanglingRuns(s.current.logs, isPresent)
+	s.current.logs = removeDanglingRuns(s.current.logs, isPresent)
 	for slot, usage := range s.writer.usage {
 		if !isPresent[slot] && usage.itemBytes != 0 {
 			return fmt.Errorf("%w: the segment in slot %d has live records, but the manifest omits it", ErrCorrupt, slot)
 		} else if !isPresent[slot] {
 			// Recovery merges runs differently, so a truncation can keep changes whose blobs are deleted.
 			for shardID, sequence := range usage.lastSequences {
-				removeChangesUpTo(s.current.logs, shardID, sequence)
+				s.current.logs = removeChangesUpTo(s.current.logs, shardID, sequence)
 			}
 			delete(s.writer.usage, slot)
 		}

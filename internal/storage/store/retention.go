@@ -21,7 +21,7 @@ func (c changeSlots) add(slot datalog.Slot, shardID, sequence uint64) {
 // listChangeSlotsLocked also forgets the blobUses of truncated changes. It requires writer.mutex.
 func (s *Store) listChangeSlotsLocked() changeSlots {
 	slots := changeSlots{}
-	for shardID, log := range s.current.logs {
+	for shardID, log := range s.current.logs.iterateLogs() {
 		for i, run := range log.runs {
 			if i+1 == len(log.runs) || log.runs[i+1].last.Slot != run.last.Slot {
 				slots.add(run.last.Slot, shardID, run.lastSequence)
@@ -30,7 +30,7 @@ func (s *Store) listChangeSlotsLocked() changeSlots {
 	}
 	for slot, usage := range s.writer.usage {
 		for shardID, sequence := range usage.lastSequences {
-			if s.current.logs[shardID].hasChangeUpTo(sequence) {
+			if s.current.logs.getLog(shardID).hasChangeUpTo(sequence) {
 				slots.add(slot, shardID, sequence)
 			} else {
 				delete(usage.lastSequences, shardID)
@@ -96,6 +96,6 @@ func (s *Store) ListExcessChanges(maxBytes uint64) (map[uint64]uint64, error) {
 
 func (v *version) hasChangeUpTo(state *ShardState, sequence uint64) bool {
 	return slices.ContainsFunc(state.listLogs(), func(log Ancestor) bool {
-		return v.logs[log.ShardID].hasChangeUpTo(min(sequence, log.LastSequence))
+		return v.logs.getLog(log.ShardID).hasChangeUpTo(min(sequence, log.LastSequence))
 	})
 }

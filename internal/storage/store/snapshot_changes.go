@@ -78,7 +78,7 @@ func (s *StagedSnapshot) stageChanges(stream *messageReader) error {
 // commitChanges drops these and all earlier changes if the disk is full, as the retention of the change feed would.
 func (s *StagedSnapshot) commitChanges(writer *ChangeWriter) error {
 	if s.store.isDiskFull() {
-		s.logs = nil
+		s.logs = logTable{}
 		return nil
 	}
 	batch := s.store.NewBatch()
@@ -89,7 +89,7 @@ func (s *StagedSnapshot) commitChanges(writer *ChangeWriter) error {
 
 // listChunks returns the staged changes for the edit that installs them.
 func (s *StagedSnapshot) listChunks() (chunks []loggedChunk) {
-	for i, run := range s.logs[s.State.ID].runs {
+	for i, run := range s.logs.getLog(s.State.ID).runs {
 		if i == 0 {
 			// Its pointer does not lead to the log's previous run, so they must not merge.
 			run.cost = maxRunCost

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -97,6 +98,6 @@ func TestSnapshotRetainsNothingOfOtherShards(t *testing.T) {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	require.Equal(t, []uint64{3}, snapshot.pin.states.listIDs())
-	require.Len(t, snapshot.pin.logs, 1)
-	require.Len(t, snapshot.pin.logs[3].runs, 1)
+	require.Len(t, maps.Collect(snapshot.pin.logs.iterateLogs()), 1)
+	require.Len(t, snapshot.pin.logs.getLog(3).runs, 1)
 }

@@ -112,7 +112,7 @@ func TestLongChangeLogHasASparseIndex(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	require.NoError(t, opened.WithView(func(view *View) error {
-		require.Less(t, len(view.pin.logs[1].runs), 3*mergeIntervalCount)
+		require.Less(t, len(view.pin.logs.getLog(1).runs), 3*mergeIntervalCount)
 		state := history.shards[3000].state
 		for after := uint64(0); after < state.Sequence; after += 97 {
 			last, err := view.ScanChanges(state, after, func(change *Change) bool { return change.Version < after+200 })

@@ -58,12 +58,12 @@ func (u segmentUsages) addBlobs(sizes map[datalog.Slot]int64, samples []blobSamp
 
 // addBlobUses takes the change logs before e. Where a chunk does not continue its log,
 // it may repeat sequences, which the earlier uses then no longer cover.
-func (u segmentUsages) addBlobUses(logs map[uint64]changeLog, e *edit) {
+func (u segmentUsages) addBlobUses(logs logTable, e *edit) {
 	for i, chunk := range e.chunks {
 		if i > 0 && e.chunks[i-1].shardID == chunk.shardID {
 			continue
 		}
-		if last := logs[chunk.shardID].getLastRun().lastSequence; last == 0 || last >= chunk.run.firstSequence {
+		if last := logs.getLog(chunk.shardID).getLastRun().lastSequence; last == 0 || last >= chunk.run.firstSequence {
 			u.limitBlobUses(chunk.shardID, chunk.run.firstSequence-1)
 		}
 	}

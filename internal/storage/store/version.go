@@ -20,7 +20,7 @@ type version struct {
 	end    datalog.Position
 	// states holds each replica's encoded ShardState.
 	states stateTable
-	logs   map[uint64]changeLog
+	logs   logTable
 	// replacement, unless nil, takes precedence over the directory in its ranges.
 	replacement *replacement
 	undo        *undoNode
@@ -87,11 +87,13 @@ func (s *Store) pinShard(shardID uint64) (*pin, *ShardState, error) {
 		return nil, nil, err
 	}
 	pinned := &pin{version: s.current}
-	pinned.states, pinned.logs = stateTable{}, map[uint64]changeLog{}
+	pinned.states = stateTable{}
 	pinned.states.setState(shardID, stored)
+	ownLogs := map[uint64]changeLog{}
 	for _, log := range state.listLogs() {
-		pinned.logs[log.ShardID] = s.current.logs[log.ShardID]
+		ownLogs[log.ShardID] = s.current.logs.getLog(log.ShardID)
 	}
+	pinned.logs = logTable{}.replaceLogs(ownLogs)
 	return s.pins.add(pinned), state, nil
 }
 
