@@ -29,8 +29,8 @@ const (
 	// little to start one. So the governor starts one after maxLiveAge of withholding.
 	maxLiveAge = 500 * time.Millisecond
 
-	// replicaBytes is about what an idle replica takes of the runtime's memory, mostly in stacks.
-	replicaBytes = 16 << 10
+	// replicaBytes is about what a replica that takes writes holds in the heap.
+	replicaBytes = 24 << 10
 
 	// A reservation of largeReservationBytes or more waits for a collection if the
 	// runtime is more than maxExcessBytes above its limit.
@@ -65,15 +65,16 @@ func (p Plan) computeSpareBytes(current reading) int64 {
 }
 
 // computeLimits returns the Go runtime's limit, and the request memory to withhold.
-func (p Plan) computeLimits(current reading) (runtimeLimit, withheld int64) {
+func (p Plan) computeLimits(current reading, replicaCount int) (runtimeLimit, withheld int64) {
 	runtimeLimit = min(max(p.computeRuntimeCapacity(current), p.GoRuntime*3/4), p.GoRuntime)
+	runtimeLimit += p.computeReplicaLoan(current, replicaCount)
 	pressure := (float64(current.live)/float64(runtimeLimit) - minPressureShare) / (1 - minPressureShare)
 	return runtimeLimit, int64(min(max(pressure, 0), 1) * maxWithheldShare * float64(p.Requests))
 }
 
 // computeReplicaLoan returns the memory that the Go runtime borrows from the records while they do not use it.
 // No budget covers the replicas, and hundreds of them leave a small runtime no room for garbage, so that it
-// collects without a pause. The loan is only for garbage: it does not reduce the withheld request memory.
+// collects without a pause. Refusing requests would free none of their memory.
 // It leaves a second margin, because requests to many shards exceed the runtime's limit by more than one.
 func (p Plan) computeReplicaLoan(current reading, replicaCount int) int64 {
 	unusedBytes := executableBytes + p.Records - max(current.resident-current.runtime, 0)
@@ -94,8 +95,7 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 	for {
 		current := readRuntime()
 		current.resident = getResidentBytes()
-		runtimeLimit, withheld := p.computeLimits(current)
-		runtimeLimit += p.computeReplicaLoan(current, countReplicas())
+		runtimeLimit, withheld := p.computeLimits(current, countReplicas())
 		requests.spareBytes.Store(p.computeSpareBytes(current))
 		// Setting the limit stops the world, so small changes are skipped.
 		if max(runtimeLimit-appliedLimit, appliedLimit-runtimeLimit) >= 2*mebibyte {

@@ -16,18 +16,18 @@ func TestGovernorDecisions(t *testing.T) {
 	require.NoError(t, err)
 	full := plan.GoRuntime
 
-	runtimeLimit, withheld := plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: full / 2})
+	runtimeLimit, withheld := plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: full / 2}, 0)
 	require.Equal(t, full, runtimeLimit)
 	require.Zero(t, withheld)
 
 	// Memory outside the runtime has taken half of the margin.
 	runtimeLimit, withheld = plan.computeLimits(reading{
 		resident: plan.Limit - plan.getMargin()/2, runtime: full, live: full / 2,
-	})
+	}, 0)
 	require.InDelta(t, full-plan.getMargin()/2, runtimeLimit, 1)
 	require.Zero(t, withheld)
 
-	_, withheld = plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: 2 * full})
+	_, withheld = plan.computeLimits(reading{resident: 200 * mebibyte, runtime: full, live: 2 * full}, 0)
 	require.Greater(t, withheld, plan.Requests*3/4, "writes may use three quarters of the budget, and must be refused")
 	require.Less(t, withheld, plan.Requests*7/8, "reads and status must still be served")
 }
@@ -39,10 +39,22 @@ func TestManyReplicasBorrowOnlyTheMemoryThatRecordsDoNotUse(t *testing.T) {
 		resident := executableBytes + plan.GoRuntime + recordBytes
 		return plan.computeReplicaLoan(reading{resident: resident, runtime: plan.GoRuntime}, replicaCount)
 	}
-	require.EqualValues(t, 16*mebibyte, computeLoan(0, 1024))
+	require.EqualValues(t, 24*mebibyte, computeLoan(0, 1024))
 	require.EqualValues(t, mebibyte, computeLoan(plan.Records-mebibyte, 1024))
 	require.Zero(t, computeLoan(plan.Records+mebibyte, 1024))
 	require.Zero(t, computeLoan(0, 0))
+}
+
+func TestReplicasOfAnEmptyNodeTakeNoRequestMemory(t *testing.T) {
+	const replicaCount, otherLiveBytes = 1024, 20 * mebibyte
+	plan, err := NewPlan(MinLimit)
+	require.NoError(t, err)
+	liveBytes := int64(otherLiveBytes + replicaCount*replicaBytes)
+	current := reading{resident: executableBytes + liveBytes, runtime: liveBytes, live: liveBytes}
+	_, withheldBytes := plan.computeLimits(current, replicaCount)
+	require.Zero(t, withheldBytes)
+	_, withheldBytes = plan.computeLimits(current, 1)
+	require.Positive(t, withheldBytes, "requests may hold that memory")
 }
 
 func TestReplicaLoanLeavesTwoMarginsAtEachLimit(t *testing.T) {

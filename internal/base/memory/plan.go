@@ -88,10 +88,9 @@ func NewPlan(limit int64) (Plan, error) {
 func computeOvershootBytes(limit int64) int64 { return interpolateBytes(limit, 20, 6) }
 
 // ComputeReplicaBytes returns the part of Plan.Records that writes must leave to replicaCount replicas.
-// No budget covers their heap and stacks, so it is what they take beyond the allowance for overshoot.
+// No budget covers their heap, so it is what they take beyond the allowance for overshoot.
 func ComputeReplicaBytes(limit int64, replicaCount int) int64 {
-	const busyReplicaBytes = 24 << 10
-	return max(int64(replicaCount)*busyReplicaBytes-computeOvershootBytes(max(limit, MinLimit)), 0)
+	return max(int64(replicaCount)*replicaBytes-computeOvershootBytes(max(limit, MinLimit)), 0)
 }
 
 // interpolateBytes is linear in limit from minMebibytes at MinLimit to
