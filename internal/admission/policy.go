@@ -82,8 +82,7 @@ func (p *Policy) getFloorRate() float64 { return floorShare * p.DrainRate }
 // serving voter when fewer than a majority serve.
 func newPolicy(reports []Report, voterCount int) Policy {
 	var policy Policy
-	var serving []Report
-	var diskWindows []uint64
+	serving, diskWindows := make([]Report, 0, len(reports)), make([]uint64, 0, 8)
 	fullIndexCount := 0
 	for _, report := range reports {
 		if report.Learner {

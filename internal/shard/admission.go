@@ -22,7 +22,7 @@ type Reports struct {
 	VoterCount int
 }
 
-// SetReports replaces the reports by which this replica admits writes while it leads.
+// SetReports replaces the reports by which this replica admits writes while it leads. It does not retain them.
 func (r *Replica) SetReports(reports Reports) {
 	p := &r.proposer
 	p.mutex.Lock()

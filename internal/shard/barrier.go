@@ -85,23 +85,27 @@ func PassBarriers(ctx context.Context, replicas []*Replica, request BarrierReque
 		defer cancel()
 	}
 	for i, replica := range replicas {
-		result := &results[i]
-		if result.Err != nil {
-			continue
-		}
-		var isComplete bool
-		if isComplete, result.Err = replica.waitForBarrier(ctx, result.joined, request); !isComplete {
-			continue
-		}
-		result.Sequence = replica.GetState().Sequence
-		spacing := replica.getBarrierInterval() / 2
-		if request.isProbe {
-			// One probe of each barrier interval is kept.
-			spacing = min(spacing, replica.getBarrierInterval()-replica.getProbeInterval())
-		}
-		replica.freshness.add(barrier{request.Since, result.Sequence}, spacing)
+		replica.completeBarrier(ctx, &results[i], request)
 	}
 	return results
+}
+
+// completeBarrier waits for a result of joinBarriers.
+func (r *Replica) completeBarrier(ctx context.Context, result *BarrierResult, request BarrierRequest) {
+	if result.Err != nil {
+		return
+	}
+	var isComplete bool
+	if isComplete, result.Err = r.waitForBarrier(ctx, result.joined, request); !isComplete {
+		return
+	}
+	result.Sequence = r.GetState().Sequence
+	spacing := r.getBarrierInterval() / 2
+	if request.isProbe {
+		// One probe of each barrier interval is kept.
+		spacing = min(spacing, r.getBarrierInterval()-r.set.getProbeInterval())
+	}
+	r.freshness.add(barrier{request.Since, result.Sequence}, spacing)
 }
 
 // waitForBarrier returns without an error if the store is current for request, and isComplete if it is for all records.

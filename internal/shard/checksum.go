@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
@@ -37,6 +38,15 @@ func (c *checksumSnapshots) expire(now time.Time) {
 	defer c.mutex.Unlock()
 	for len(c.held) > 0 && (now.IsZero() || now.After(c.held[0].expiresAt)) {
 		c.removeSnapshotLocked(0)
+	}
+}
+
+func (s *Set) runChecksumExpiry() {
+	for concurrent.WaitForTick(s.ctx, time.Second) {
+		now := time.Now()
+		for _, replica := range s.List() {
+			replica.checksums.expire(now)
+		}
 	}
 }
 

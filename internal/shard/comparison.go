@@ -37,15 +37,24 @@ func (s *Set) runComparisons() {
 	}
 }
 
-// waitForVerdict repeats the comparison until the voters that respond have sampled one
-// common log position. On a busy shard that can take one sample interval.
-func (r *Replica) waitForVerdict() {
-	ctx, cancel := context.WithTimeout(r.ctx, verdictTimeout)
+// waitForVerdicts repeats the comparison of each replica until the voters that respond have sampled one
+// common log position, and then calls onVerdict. On a busy shard that can take one sample interval.
+func (s *Set) waitForVerdicts(replicas []*Replica, onVerdict func(*Replica)) {
+	ctx, cancel := context.WithTimeout(s.ctx, verdictTimeout)
 	defer cancel()
-	for isRunning := true; isRunning; isRunning = concurrent.Sleep(ctx, barrierRetryDelay) {
-		if r.set.compareDigests(r) {
-			return
+	for len(replicas) > 0 {
+		inconclusive := s.compareDigests(replicas...)
+		for _, replica := range replicas {
+			if !slices.Contains(inconclusive, replica) {
+				onVerdict(replica)
+			}
 		}
+		if replicas = inconclusive; len(replicas) > 0 && !concurrent.Sleep(ctx, barrierRetryDelay) {
+			break
+		}
+	}
+	for _, replica := range replicas {
+		onVerdict(replica)
 	}
 }
 
@@ -88,8 +97,7 @@ func (s *Set) ConfirmRecords() error {
 }
 
 // compareDigests updates the verdicts of replicas, with one call to each node that shares a shard with them.
-func (s *Set) compareDigests(replicas ...*Replica) (isConclusive bool) {
-	isConclusive = true
+func (s *Set) compareDigests(replicas ...*Replica) (inconclusive []*Replica) {
 	digests := s.fetchDigests(replicas)
 	for _, replica := range replicas {
 		own, group := replica.GetDigests(), replica.getGroup()
@@ -108,10 +116,12 @@ func (s *Set) compareDigests(replicas ...*Replica) (isConclusive bool) {
 				replacedIDs = append(replacedIDs, member.ReplicaID)
 			}
 		}
-		isConclusive = replica.updateVerdict(voters) && isConclusive
+		if !replica.updateVerdict(voters) {
+			inconclusive = append(inconclusive, replica)
+		}
 		group.ReplaceReplicas(replacedIDs)
 	}
-	return isConclusive
+	return inconclusive
 }
 
 func (s *Set) fetchDigests(replicas []*Replica) map[replicaKey]*peerpb.ReplicaDigests {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,8 +19,6 @@ const (
 	// barriersPerBound background barriers keep an idle replica provably fresh.
 	barriersPerBound  = 10
 	barrierRetryDelay = 20 * time.Millisecond
-	// maxProbeInterval bounds how long a replica takes an unavailable shard for readable, whatever the lag bound.
-	maxProbeInterval = time.Second
 	// clockRateMargin shortens the lag bound to allow for a slow local clock.
 	clockRateMargin = 0.98
 	// A replica begins to serve only with a backlog below resumeLagShare of the bound.
@@ -121,34 +118,6 @@ func (f *freshness) updateServing(now time.Time, isFresh bool, backlogAge, lag, 
 }
 
 func (r *Replica) getBarrierInterval() time.Duration { return r.set.config.LagBound / barriersPerBound }
-
-func (r *Replica) getProbeInterval() time.Duration {
-	return min(r.getBarrierInterval(), maxProbeInterval)
-}
-
-// runBarriers takes a barrier in every probe interval, and retries one that fails.
-func (r *Replica) runBarriers() {
-	for {
-		now, delay := time.Now(), concurrent.GetTickDelay(r.getProbeInterval())
-		r.checksums.expire(now)
-		err := PassBarriers(r.ctx, []*Replica{r}, BarrierRequest{Since: now, IsDeferrable: true, isProbe: true})[0].Err
-		isConnected := err == nil || errors.Is(err, errUndecided)
-		if !errors.Is(err, errNoGroup) {
-			r.freshness.isConnected.Store(isConnected)
-			r.feed.SetReadable(err == nil)
-		}
-		if isConnected && r.digest.needsComparison.Load() {
-			r.waitForVerdict()
-			r.digest.needsComparison.Store(false)
-		}
-		if delay -= time.Since(now); !isConnected {
-			delay = barrierRetryDelay
-		}
-		if !concurrent.Sleep(r.ctx, delay) {
-			return
-		}
-	}
-}
 
 // IndexStatus describes how far a replica's index is behind its shard.
 type IndexStatus struct {

@@ -35,6 +35,7 @@ type Replica struct {
 	applyDelay admission.DelayMeter
 	proposer   proposer
 	freshness  freshness
+	probe      probeSchedule
 	checksums  checksumSnapshots
 	digest     digestState
 	shortage   spaceShortage

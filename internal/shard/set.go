@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -58,8 +59,9 @@ type Set struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	// replicas is in order of range, and is replaced rather than modified.
-	replicas atomic.Pointer[[]*Replica]
+	// replicas is in order of range. Both are replaced rather than modified.
+	replicas     atomic.Pointer[[]*Replica]
+	replicasByID atomic.Pointer[map[uint64]*Replica]
 
 	// mutex serializes changes to replicas, and guards staged.
 	mutex  sync.Mutex
@@ -79,15 +81,18 @@ type Set struct {
 	// sharedWindow is that of every replica in replicas.
 	sharedWindow admission.SharedWindow
 	reportDemand chan struct{}
+	// probeWakeups is signaled when a probe may be due earlier than runProbes expects.
+	probeWakeups chan struct{}
 	graphWork    statemachine.GraphWorkClassifier
 }
 
 // Open attaches the stored replicas to the builder and starts their Raft groups.
 func Open(config Config) (*Set, error) {
-	s := &Set{config: config, reportDemand: make(chan struct{}, 1)}
+	s := &Set{config: config, reportDemand: make(chan struct{}, 1), probeWakeups: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.replicas.Store(new([]*Replica))
+	s.publishReplicas(nil)
 	s.lastRead.Store(&time.Time{})
+	s.tasks.Go(s.runProbes)
 	var states []*store.ShardState
 	err := config.Store.WithView(func(view *store.View) (err error) {
 		states, err = view.ListStates()
@@ -102,6 +107,7 @@ func Open(config Config) (*Set, error) {
 	}
 	s.isOpen.Store(true)
 	s.tasks.Go(s.completeDigests)
+	s.tasks.Go(s.runChecksumExpiry)
 	s.tasks.Go(s.runComparisons)
 	s.tasks.Go(s.runClockEntries)
 	return s, nil
@@ -156,12 +162,17 @@ func (s *Set) List() []*Replica { return *s.replicas.Load() }
 
 // Get returns the replica of shard id, or nil.
 func (s *Set) Get(id uint64) *Replica {
-	for _, replica := range s.List() {
-		if replica.id == id {
-			return replica
-		}
+	return (*s.replicasByID.Load())[id]
+}
+
+// publishReplicas requires the mutex, except during Open.
+func (s *Set) publishReplicas(replicas []*Replica) {
+	replicasByID := make(map[uint64]*Replica, len(replicas))
+	for _, replica := range replicas {
+		replicasByID[replica.id] = replica
 	}
-	return nil
+	s.replicasByID.Store(&replicasByID)
+	s.replicas.Store(&replicas)
 }
 
 // Find returns the replicas that overlap keyRange, in order.
@@ -195,8 +206,8 @@ func (s *Set) insertReplica(replica *Replica) *Replica {
 	replica.setSharedWindow(&s.sharedWindow)
 	replicas := append(slices.Clone(s.List()), replica)
 	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.GetState().Range.First, b.GetState().Range.First) })
-	s.replicas.Store(&replicas)
-	s.tasks.Go(replica.runBarriers)
+	s.publishReplicas(replicas)
+	concurrent.Signal(s.probeWakeups)
 	return replica
 }
 
@@ -217,7 +228,7 @@ func (s *Set) replaceReplica(replica *Replica, states []*store.ShardState) (adde
 	replica.cancel()
 	replica.setSharedWindow(nil)
 	replicas := slices.DeleteFunc(slices.Clone(s.List()), func(other *Replica) bool { return other == replica })
-	s.replicas.Store(&replicas)
+	s.publishReplicas(replicas)
 	replica.feed.Reset(replica.GetState())
 	replica.checksums.expire(time.Time{})
 	if err := replica.feed.DiscardCheckpointIfDiverged(); err != nil {

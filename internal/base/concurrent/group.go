@@ -38,17 +38,27 @@ func (g *Group) Start(task func(context.Context)) bool {
 
 // Run is Start on the calling goroutine.
 func (g *Group) Run(task func(context.Context)) bool {
-	g.mutex.Lock()
-	if g.ctx.Err() != nil {
-		g.mutex.Unlock()
+	if !g.BeginTask() {
 		return false
 	}
-	g.running.Add(1)
-	g.mutex.Unlock()
-	defer g.running.Done()
+	defer g.EndTask()
 	task(g.ctx)
 	return true
 }
+
+// BeginTask makes Stop wait for a call of EndTask. After Cancel it does nothing, and reports false.
+func (g *Group) BeginTask() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ctx.Err() != nil {
+		return false
+	}
+	g.running.Add(1)
+	return true
+}
+
+// EndTask must follow each successful BeginTask once.
+func (g *Group) EndTask() { g.running.Done() }
 
 // Cancel ends the tasks' context, and reports whether it is the first call to do so.
 // Unlike Stop, it may be called by a task.

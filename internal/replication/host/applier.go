@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
@@ -17,13 +16,21 @@ import (
 
 const truncationTicks = 5
 
-// applier is a group's goroutine. It makes all calls to the state machine except those for outgoing snapshots.
+// applier makes all calls to a group's state machine except those for outgoing snapshots, one at a time.
+// It has a goroutine only while it has work.
 type applier struct {
-	group  *Group
-	wakeup chan struct{}
-	// Group.mutex guards applierWork, and changes of machine.
+	group *Group
+	// Group.mutex guards applierWork, isIdle, isWoken, and changes of machine.
 	applierWork
-	machine StateMachine
+	// isIdle means that wake must start run. It is false before start, and after the applier has stopped.
+	isIdle bool
+	// isWoken means that wake was called since the last takeWork.
+	isWoken bool
+	// hasSlot means that run must release a slot of the applierQueue.
+	hasSlot bool
+	// cancelShutdownWake unregisters the call of wake that follows the end of the host's context.
+	cancelShutdownWake func() bool
+	machine            StateMachine
 	// state is what machine has applied.
 	state    membership.AppliedState
 	commands []Entry
@@ -36,50 +43,124 @@ type applierWork struct {
 	isTruncationDue bool
 }
 
-func (a *applier) wake() { concurrent.Signal(a.wakeup) }
+// start reports false if the host has stopped. The applier does nothing until gate, if not nil, is closed.
+func (a *applier) start(gate <-chan struct{}) bool {
+	h := a.group.host
+	if !h.tasks.BeginTask() {
+		return false
+	}
+	a.cancelShutdownWake = context.AfterFunc(h.ctx, func() {
+		a.group.mutex.Lock()
+		defer a.group.mutex.Unlock()
+		a.wake()
+	})
+	if gate == nil {
+		a.schedule()
+		return true
+	}
+	h.appliers.pool.Go(func() {
+		select {
+		case <-gate:
+		case <-h.ctx.Done():
+		}
+		a.schedule()
+	})
+	return true
+}
+
+// wake requires Group.mutex.
+func (a *applier) wake() {
+	if a.isWoken = true; a.isIdle {
+		a.isIdle = false
+		a.schedule()
+	}
+}
+
+// schedule starts run. The metadata group does not wait for the shards.
+func (a *applier) schedule() {
+	if queue := &a.group.host.appliers; a.group.id == membership.MetadataGroup {
+		queue.pool.Go(a.run)
+	} else {
+		a.hasSlot = true
+		queue.addTask(a.run)
+	}
+}
+
+func (a *applier) releaseSlot() {
+	if a.hasSlot {
+		a.hasSlot = false
+		a.group.host.appliers.releaseSlot()
+	}
+}
 
 func (a *applier) takeWork() (work applierWork) {
 	a.group.mutex.Lock()
 	defer a.group.mutex.Unlock()
-	work, a.applierWork = a.applierWork, applierWork{}
+	work, a.applierWork, a.isWoken = a.applierWork, applierWork{}, false
 	return work
 }
 
-// run does nothing until gate, if not nil, is closed.
-func (a *applier) run(ctx context.Context, gate <-chan struct{}) {
-	defer a.stop()
-	if gate != nil {
-		select {
-		case <-gate:
-		case <-ctx.Done():
-		}
-	}
-	// Waiting on one channel is cheaper than a select per batch.
-	defer context.AfterFunc(ctx, a.wake)()
-	for ctx.Err() == nil {
-		if a.group.isRemoved.Load() {
-			a.group.reportFailure(a.destroyReplica())
+// run returns once the applier is idle, has stopped, or has yielded its slot.
+func (a *applier) run() {
+	for a.performNextWork() {
+		if !a.hasMoreWork() {
 			return
 		}
-		work := a.takeWork()
-		if work.detach != nil {
-			work.refuseInstall()
-			err := a.detachGroup(work.detach.replace)
-			a.group.reportFailure(err)
-			work.detach.result <- err
-			return
-		}
-		a.group.reportFailure(a.performWork(work))
-		<-a.wakeup
 	}
+	a.stop()
+}
+
+// hasMoreWork reports whether run continues. Otherwise the applier is idle, or queued behind the others.
+func (a *applier) hasMoreWork() bool {
+	a.group.mutex.Lock()
+	defer a.group.mutex.Unlock()
+	if a.isWoken && a.hasSlot && !a.group.host.appliers.hasWaitingTask() {
+		return true
+	}
+	a.releaseSlot()
+	if a.isIdle = !a.isWoken; a.isWoken {
+		a.schedule()
+	}
+	return false
+}
+
+// performNextWork reports false if the applier must stop.
+func (a *applier) performNextWork() bool {
+	// takeWork resets isWoken, so it precedes the checks of the conditions that a wake signals.
+	g, work := a.group, a.takeWork()
+	isStopping, isRemoved := g.host.ctx.Err() != nil, g.isRemoved.Load()
+	if isStopping || isRemoved || work.detach != nil || work.install != nil {
+		a.releaseSlot() // These wait for syncs and transfers.
+	}
+	switch {
+	case isStopping:
+		work.refuseRequests()
+	case isRemoved:
+		g.reportFailure(a.destroyReplica())
+		work.refuseRequests()
+	case work.detach != nil:
+		work.refuseInstall()
+		err := a.detachGroup(work.detach.replace)
+		g.reportFailure(err)
+		work.detach.result <- err
+	default:
+		g.reportFailure(a.performWork(work))
+		return true
+	}
+	return false
 }
 
 func (a *applier) stop() {
+	defer a.group.host.tasks.EndTask()
+	a.cancelShutdownWake()
 	a.group.step(replica.Stop{})
-	work := a.takeWork()
-	work.refuseInstall()
-	if work.detach != nil {
-		work.detach.result <- replica.ErrStopped
+	a.takeWork().refuseRequests()
+}
+
+func (w applierWork) refuseRequests() {
+	w.refuseInstall()
+	if w.detach != nil {
+		w.detach.result <- replica.ErrStopped
 	}
 }
 

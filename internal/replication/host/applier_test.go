@@ -1,9 +1,11 @@
 package host
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
@@ -51,4 +53,46 @@ func TestFewGroupsLoadTheirBacklogAtOnce(t *testing.T) {
 	close(machine.unblocked)
 	require.Equal(t, slotCount, loadedCount)
 	c.waitUntil("every group applies its entry", func() bool { return machine.batchCount.Load() >= groupCount })
+}
+
+func TestAppliersOfManyGroupsShareFewGoroutines(t *testing.T) {
+	const firstGroup, groupCount = testGroup + 1, applierSlotCount + 16
+	c := newCluster(t)
+	c.start(1)
+	p, state := c.getProcess(1), membership.NewInitialState([]nodeID{1})
+	machine := blockingMachine{batchCount: new(atomic.Int64), unblocked: make(chan struct{})}
+	unblock := sync.OnceFunc(func() { close(machine.unblocked) })
+	defer unblock()
+	var groups []*Group
+	for i := range membership.GroupID(groupCount) {
+		machine.listMachine = p.addMachine(firstGroup+i, machineData{State: state})
+		group, err := p.host.StartGroup(firstGroup+i, machine, state)
+		require.NoError(t, err)
+		groups = append(groups, group)
+	}
+	for _, group := range groups {
+		c.waitUntil("the group has applied its first entry", func() bool {
+			return group.GetStatus().IsLeader && group.GetStatus().AppliedIndex > state.Index
+		})
+	}
+	var proposals sync.WaitGroup
+	for _, group := range groups {
+		proposals.Add(1)
+		group.Propose([]byte("value"), func(_ any, err error) {
+			defer proposals.Done()
+			assert.NoError(t, err)
+		})
+		c.waitUntil("the entry is committed", func() bool { return group.GetStatus().CommitIndex >= state.Index+2 })
+	}
+	c.waitUntil("the slots are in use", func() bool { return machine.batchCount.Load() >= applierSlotCount })
+	require.EqualValues(t, applierSlotCount, machine.batchCount.Load())
+
+	c.createGroup(membership.MetadataGroup, 1)
+	c.waitUntil("the metadata group applies an entry", func() bool {
+		_, err := proposeAndWait(p.host.GetGroup(membership.MetadataGroup), "value")
+		return err == nil
+	})
+	unblock()
+	proposals.Wait()
+	require.EqualValues(t, groupCount, machine.batchCount.Load())
 }

@@ -111,16 +111,26 @@ func (b Barrier) IsDone() bool {
 	}
 }
 
+// WaitUntilDone returns IsDone, once that is true or ctx ends. Unlike Wait, it keeps the share.
+func (b Barrier) WaitUntilDone(ctx context.Context) bool {
+	if b.err == nil {
+		select {
+		case <-b.shared.done:
+		case <-ctx.Done():
+		}
+	}
+	return b.IsDone()
+}
+
+// HasFailed reports whether the barrier is done, and Wait would return an error.
+func (b Barrier) HasFailed() bool { return b.err != nil || b.IsDone() && b.shared.err != nil }
+
 // Wait returns once the replica has applied the barrier's entries, or ctx ends.
 func (b Barrier) Wait(ctx context.Context) (index uint64, err error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	select {
-	case <-b.shared.done:
-	case <-ctx.Done():
-	}
-	if !b.IsDone() {
+	if !b.WaitUntilDone(ctx) {
 		b.Leave()
 		return 0, ctx.Err()
 	}

@@ -27,6 +27,8 @@ type Group struct {
 	logger    *slog.Logger
 
 	isRemoved, isDiverged, isServing atomic.Bool
+	// isInRound means that barrierRounds.groups has the group. The mutex of barrierRounds guards it.
+	isInRound bool
 
 	statusMutex sync.Mutex
 	// status is written under both mutexes.
@@ -49,7 +51,7 @@ type Group struct {
 
 func newGroup(h *Host, id membership.GroupID, machine StateMachine, state membership.AppliedState) (*Group, error) {
 	g := &Group{host: h, id: id, log: h.log.GetGroup(uint64(id)), logger: h.config.Logger.With("group", uint64(id))}
-	g.applier = applier{group: g, machine: machine, state: state, wakeup: make(chan struct{}, 1)}
+	g.applier = applier{group: g, machine: machine, state: state}
 	g.unapplied.totalBytes = &h.pendingDiskBytes
 	g.transfers.cancels = map[uint64]context.CancelFunc{}
 	// A response to a request of an earlier process must match no request of this one.

@@ -47,6 +47,8 @@ type Host struct {
 	ctx       context.Context
 	tasks     *concurrent.Group
 	closeOnce func() error
+	// appliers runs the appliers that have work.
+	appliers applierQueue
 	// isIdle means that every group has a leader and no recent write.
 	isIdle       atomic.Bool
 	isRecovering atomic.Bool
@@ -119,6 +121,7 @@ func Open(config Config) (*Host, error) {
 	h.tick.Store(replica.FirstTick)
 	h.tasks = concurrent.NewGroup()
 	h.ctx = h.tasks.Context()
+	h.appliers.pool = concurrent.NewPool(h.ctx)
 	h.closeOnce = sync.OnceValue(h.close)
 	h.snapshots = snapshot.NewService(config.Transport, h.tasks, snapshotRecipient{h}, config.SnapshotBytesPerSecond)
 	peerpb.RegisterHistoryServer(config.Transport, historyService{host: h})
@@ -161,7 +164,7 @@ func (h *Host) startGroupLocked(
 	h.mutex.Lock()
 	h.groups[id] = g
 	h.mutex.Unlock()
-	if !h.tasks.Start(func(ctx context.Context) { g.applier.run(ctx, applyGate) }) {
+	if !g.applier.start(applyGate) {
 		return nil, fmt.Errorf("start group %d: %w", id, replica.ErrStopped)
 	}
 	if h.startup.isComplete() {
@@ -227,6 +230,7 @@ func (h *Host) Close() error { return h.closeOnce() }
 
 func (h *Host) close() error {
 	h.tasks.Stop()
+	h.appliers.pool.Wait()
 	defer h.releaseQuotas()
 	return h.log.Close()
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 	"time"
 )
@@ -41,8 +40,8 @@ type barrierRounds struct {
 func (r *barrierRounds) addGroup(g *Group, isIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !slices.Contains(r.groups, g) {
-		r.groups = append(r.groups, g)
+	if !g.isInRound {
+		r.groups, g.isInRound = append(r.groups, g), true
 	}
 	r.hasIdleGroup = r.hasIdleGroup || isIdle
 }
@@ -112,6 +111,9 @@ func (h *Host) takeRound() (groups []*Group) {
 	}
 	groups, r.groups, r.lastRoundAt = r.groups, nil, now
 	r.requestCount, r.isUrgent, r.hasIdleGroup = 0, false, false
+	for _, g := range groups {
+		g.isInRound = false
+	}
 	return groups
 }
 

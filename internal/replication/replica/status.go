@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -28,11 +29,12 @@ func (s Status) ToShardInfo(id uint64, keyRange *peerpb.Range) *peerpb.ShardInfo
 		Id: id, Range: keyRange, Leader: uint64(s.Leader), Term: s.Term,
 		AppliedIndex: s.AppliedIndex, NextReplicaId: s.NextReplicaID,
 	}
-	for _, member := range s.Members {
-		info.Members = append(info.Members, &peerpb.Member{
-			Node: uint64(member.Node), ReplicaId: member.ReplicaID, Learner: member.Learner,
-			Transition: uint32(member.Transition),
-		})
+	members := make([]peerpb.Member, len(s.Members))
+	info.Members = slices.Grow(info.Members, len(members))
+	for i, member := range s.Members {
+		members[i].Node, members[i].ReplicaId, members[i].Learner = uint64(member.Node), member.ReplicaID, member.Learner
+		members[i].Transition = uint32(member.Transition)
+		info.Members = append(info.Members, &members[i])
 	}
 	return info
 }
