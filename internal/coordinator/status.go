@@ -67,6 +67,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 		ClusterVersion: table.State.GetClusterVersion().GetRelease(),
 		PendingUpgrade: table.State.DescribePendingUpgrade(reports),
 	}
+	response.Schema.TextIndexLanguage = textschema.DescribeIndexLanguage(table.State.Schema)
 	response.Schema.TextAnalyzerVersion = textschema.DescribeAnalyzerVersion(table.State.Schema, table.State.GetClusterVersion())
 	response.Embeddings = metadata.DescribeBackupEmbeddings(table.State.Schema)
 	response.HasSourceVersions = hasSourceVersions(reports)

@@ -691,3 +691,5 @@
 - [R810: reads stop after two followers with full disks reboot](R810-rebooted-full-followers-stop-reads.md)
 - [W920: the Go client's `Write` ignored `parts`, so a repeat applied again](W920-go-client-drops-the-keys-of-parts.md)
 - [R940: the deletion of `reset-*` undid `reset`](R940-deleted-reset-directory-undoes-reset.md)
+- [H941: the backup of a cluster whose change of the language waited for memory did not fit an equal cluster](H941-backup-during-a-language-change-does-not-fit.md)
+- [H944: the replacement of a full node cost it its text index](H944-replaced-node-loses-its-text-index.md)

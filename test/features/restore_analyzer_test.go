@@ -97,6 +97,27 @@ func TestRestoreLoadsWithTheAnalyzerOfTheSchema(t *testing.T) {
 	}
 }
 
+func TestRestoreLoadsWithTheLanguageOfTheIndexThatAnswered(t *testing.T) {
+	t.Parallel()
+	c := startEnglishCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	request := &lagboundv1.BeginRestoreRequest{BackupId: "b", Schema: c.getStatus().Schema}
+	require.Nil(t, request.Schema.TextIndexLanguage)
+	request.Schema.TextIndexLanguage = new("xx")
+	_, err := c.client.BeginRestore(t.Context(), request)
+	require.ErrorContains(t, err, "text_index_language")
+
+	request.Schema.TextIndexLanguage = new("")
+	_, err = c.client.BeginRestore(t.Context(), request)
+	require.NoError(t, err)
+	status, err := c.client.Status(t.Context(), &lagboundv1.StatusRequest{Linearizable: true})
+	require.NoError(t, err)
+	require.Equal(t, "en", status.Schema.Text.Language)
+	require.Equal(t, new(""), status.Schema.TextIndexLanguage)
+	_, err = c.client.FinishRestore(t.Context(), &lagboundv1.FinishRestoreRequest{BackupId: "b"})
+	require.NoError(t, err)
+	c.waitUntil("the index has the declared language", func() bool { return c.getStatus().Schema.TextIndexLanguage == nil })
+}
+
 func TestBackupWithTheSecondAnalyzerIsRestoredBeforeAndAfterTheFinalization(t *testing.T) {
 	t.Parallel()
 	mixed, currentBinary := startPreviousEnglishCluster(t, localcluster.Config{NodeCount: 3})

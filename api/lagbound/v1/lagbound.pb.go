@@ -5803,6 +5803,9 @@ type Schema struct {
 	// The version of the rules that turn a text into terms. Unset for version 1, which is that of release 0.6.0, and
 	// without text fields. A status has that of the index that answers. BeginRestore selects it, and Init ignores it.
 	TextAnalyzerVersion uint32 `protobuf:"varint,32,opt,name=text_analyzer_version,json=textAnalyzerVersion,proto3" json:"text_analyzer_version,omitempty"`
+	// The language of the index that answers, which is set only while it differs from that of text. BeginRestore selects
+	// it until the end of the restore, and Init ignores it.
+	TextIndexLanguage *string `protobuf:"bytes,33,opt,name=text_index_language,json=textIndexLanguage,proto3,oneof" json:"text_index_language,omitempty"`
 	// "float32" or "float16". Like dimensions and metric, it describes the embedding named "default".
 	ElementType string `protobuf:"bytes,70,opt,name=element_type,json=elementType,proto3" json:"element_type,omitempty"`
 	// The other embeddings, by name.
@@ -5883,6 +5886,13 @@ func (x *Schema) GetTextAnalyzerVersion() uint32 {
 		return x.TextAnalyzerVersion
 	}
 	return 0
+}
+
+func (x *Schema) GetTextIndexLanguage() string {
+	if x != nil && x.TextIndexLanguage != nil {
+		return *x.TextIndexLanguage
+	}
+	return ""
 }
 
 func (x *Schema) GetElementType() string {
@@ -9717,7 +9727,7 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"dimensions\x18\x01 \x01(\rR\n" +
 	"dimensions\x12\x16\n" +
 	"\x06metric\x18\x02 \x01(\tR\x06metric\x12!\n" +
-	"\felement_type\x18\x03 \x01(\tR\velementType\"\xba\x05\n" +
+	"\felement_type\x18\x03 \x01(\tR\velementType\"\x87\x06\n" +
 	"\x06Schema\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
@@ -9726,7 +9736,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x06fields\x18\x03 \x03(\v2\x1f.lagbound.v1.Schema.FieldsEntryR\x06fields\x12-\n" +
 	"\x04text\x18\x1e \x01(\v2\x19.lagbound.v1.TextSettingsR\x04text\x12J\n" +
 	"\rfield_options\x18\x1f \x03(\v2%.lagbound.v1.Schema.FieldOptionsEntryR\ffieldOptions\x122\n" +
-	"\x15text_analyzer_version\x18  \x01(\rR\x13textAnalyzerVersion\x12!\n" +
+	"\x15text_analyzer_version\x18  \x01(\rR\x13textAnalyzerVersion\x123\n" +
+	"\x13text_index_language\x18! \x01(\tH\x00R\x11textIndexLanguage\x88\x01\x01\x12!\n" +
 	"\felement_type\x18F \x01(\tR\velementType\x12C\n" +
 	"\n" +
 	"embeddings\x18G \x03(\v2#.lagbound.v1.Schema.EmbeddingsEntryR\n" +
@@ -9740,7 +9751,8 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x19.lagbound.v1.FieldOptionsR\x05value:\x028\x01\x1a_\n" +
 	"\x0fEmbeddingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .lagbound.v1.EmbeddingParametersR\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\v2 .lagbound.v1.EmbeddingParametersR\x05value:\x028\x01B\x16\n" +
+	"\x14_text_index_language\"l\n" +
 	"\fFieldOptions\x12\x1b\n" +
 	"\x06weight\x18\x01 \x01(\x01H\x00R\x06weight\x88\x01\x01\x12$\n" +
 	"\vmean_length\x18\x02 \x01(\x01H\x01R\n" +
@@ -10556,6 +10568,7 @@ func file_lagbound_v1_lagbound_proto_init() {
 	file_lagbound_v1_lagbound_proto_msgTypes[48].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[54].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[63].OneofWrappers = []any{}
+	file_lagbound_v1_lagbound_proto_msgTypes[67].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[68].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[73].OneofWrappers = []any{}
 	file_lagbound_v1_lagbound_proto_msgTypes[88].OneofWrappers = []any{}

@@ -138,7 +138,7 @@ func (w *writer) confirmMetadata(ctx context.Context) error {
 		current := newManifest(status)
 		maps.Copy(manifest.Fields, current.Fields)
 		manifest.adoptEmbeddings(status.GetEmbeddings())
-		manifest.Text, manifest.TextAnalyzerVersion = current.Text, current.TextAnalyzerVersion
+		manifest.Text, manifest.TextIndex = current.Text, current.TextIndex
 		manifest.UnindexedFields, manifest.BuildingFields = current.UnindexedFields, current.BuildingFields
 		manifest.Expiry = current.Expiry
 	case client.GetCode(err) == client.Unavailable && ctx.Err() == nil:
@@ -154,7 +154,7 @@ func newManifest(status *lagboundv1.StatusResponse) *Manifest {
 	manifest := &Manifest{
 		BackupID: now.Format("20060102T150405Z-") + strings.ToLower(rand.Text()[:8]), StartedAt: now,
 		Dimensions: schema.GetDimensions(), Metric: schema.GetMetric(), Fields: map[string]string{},
-		LagBoundMs: status.GetLagBoundMs(), TextAnalyzerVersion: schema.GetTextAnalyzerVersion(),
+		LagBoundMs: status.GetLagBoundMs(), TextIndex: newTextIndex(schema),
 	}
 	maps.Copy(manifest.Fields, schema.GetFields())
 	manifest.Text = newTextSettings(status)

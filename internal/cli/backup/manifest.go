@@ -71,10 +71,10 @@ type Manifest struct {
 	// SHA256 is the digest of the compact encoding of the preceding keys and an empty SHA256.
 	SHA256 string `json:"sha256"`
 
-	// TextAnalyzerVersion is that of the schema. Release 0.6.0 may ignore it, but omits it from its digest.
+	// Release 0.6.0 may ignore TextIndex, but omits it from its digest.
 	// So ExtendedSHA256 covers it instead, and is empty without it.
-	TextAnalyzerVersion uint32 `json:"text_analyzer_version,omitempty"`
-	ExtendedSHA256      string `json:"extended_sha256,omitempty"`
+	TextIndex
+	ExtendedSHA256 string `json:"extended_sha256,omitempty"`
 
 	// HashRangeCounts has the record count of each equal range of key hashes. Verify sets it.
 	HashRangeCounts []uint64 `json:"-"`
@@ -121,19 +121,23 @@ func (p Part) isOfRange(keyRange record.Range) bool {
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
 func (m Manifest) computeDigest() (string, error) {
-	m.SHA256, m.TextAnalyzerVersion, m.ExtendedSHA256 = "", 0, ""
+	m.SHA256, m.TextIndex, m.ExtendedSHA256 = "", TextIndex{}, ""
 	data, err := json.Marshal(m)
 	return computeDigest(data), err
 }
 
 func (m *Manifest) computeExtendedDigest() string {
-	if m.TextAnalyzerVersion == 0 {
+	if m.TextIndex == (TextIndex{}) {
 		return ""
 	}
-	return computeDigest(fmt.Appendf(nil, "%s %d", m.SHA256, m.TextAnalyzerVersion))
+	data := fmt.Appendf(nil, "%s %d", m.SHA256, m.TextAnalyzerVersion)
+	if m.TextIndexLanguage != nil {
+		data = fmt.Appendf(data, " %s", *m.TextIndexLanguage)
+	}
+	return computeDigest(data)
 }
 
-// GetSchema returns the schema of the cluster that was backed up, without TextAnalyzerVersion.
+// GetSchema returns the schema of the cluster that was backed up, without TextIndex.
 func (m *Manifest) GetSchema() *lagboundv1.Schema {
 	schema := &lagboundv1.Schema{Dimensions: m.Dimensions, Metric: m.Metric, Fields: m.Fields}
 	m.Text.addTo(schema)
@@ -200,7 +204,7 @@ func ReadManifest(ctx context.Context, storage Storage) (*Manifest, error) {
 			safefile.ErrCorrupt, manifestName, digest, manifest.SHA256)
 	}
 	if err == nil && manifest.computeExtendedDigest() != manifest.ExtendedSHA256 {
-		err = fmt.Errorf("%w: the text_analyzer_version of %s does not match extended_sha256", safefile.ErrCorrupt, manifestName)
+		err = fmt.Errorf("%w: the analyzer in %s does not match extended_sha256", safefile.ErrCorrupt, manifestName)
 	}
 	return manifest, err
 }

@@ -81,12 +81,12 @@ func Restore(ctx context.Context, config Config, manifest *Manifest) (isRestored
 // buildRestoredSchema names the analyzer only to a finalized cluster, because a node of release 0.6.0 refuses that field.
 func buildRestoredSchema(ctx context.Context, connection *client.Client, manifest *Manifest) (*lagboundv1.Schema, error) {
 	schema := manifest.GetSchema()
-	if manifest.TextAnalyzerVersion == 0 {
+	if manifest.TextIndex == (TextIndex{}) {
 		return schema, nil
 	}
 	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
 	if status.GetClusterVersion() != version.Previous.GetRelease() {
-		schema.TextAnalyzerVersion = manifest.TextAnalyzerVersion
+		schema.TextAnalyzerVersion, schema.TextIndexLanguage = manifest.TextAnalyzerVersion, manifest.TextIndexLanguage
 	}
 	return schema, err
 }

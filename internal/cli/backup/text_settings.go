@@ -12,6 +12,19 @@ type TextSettings struct {
 	Fields map[string]TextField `json:"fields,omitempty"`
 }
 
+// TextIndex describes the analyzer of the text index that answered, like the schema's fields with the same names.
+type TextIndex struct {
+	TextAnalyzerVersion uint32  `json:"text_analyzer_version,omitempty"`
+	TextIndexLanguage   *string `json:"text_index_language,omitempty"`
+}
+
+func newTextIndex(schema *lagboundv1.Schema) TextIndex {
+	if schema == nil {
+		return TextIndex{}
+	}
+	return TextIndex{schema.TextAnalyzerVersion, schema.TextIndexLanguage}
+}
+
 // TextField holds the options of one text field.
 type TextField struct {
 	Weight     *float64 `json:"weight,omitempty"`

@@ -78,7 +78,7 @@ func (r reports) findCompleteFields(state *metadata.State) (complete record.Fiel
 // findCompleteComponents is findCompleteFields for Schema.BuildingComponents.
 func (r reports) findCompleteComponents(state *metadata.State) []record.ComponentID {
 	return slices.DeleteFunc(slices.Clone(state.Schema.BuildingComponents), func(id record.ComponentID) bool {
-		if r.awaitsSilentNode(state) && id == state.Schema.Text.NextIndex.ID {
+		if r.awaitsNode(state) && id == state.Schema.Text.NextIndex.ID {
 			return true
 		}
 		for _, report := range r {
@@ -92,11 +92,16 @@ func (r reports) findCompleteComponents(state *metadata.State) []record.Componen
 	})
 }
 
-// awaitsSilentNode reports whether an upgrade of the text index must wait for a node that has replicas and no report.
-// That node may lack the memory for the new index, and would lose the present one.
-func (r reports) awaitsSilentNode(state *metadata.State) bool {
-	return textschema.IsUpgrading(state.Schema) &&
-		slices.ContainsFunc(listNodesWithReplicas(state), func(node metadata.Node) bool { return r[node.ID] == nil })
+// awaitsNode reports whether an upgrade of the text index must wait for a node that has replicas and no report, or has
+// yet to receive or index one. That node may lack the memory for the new index, and would lose the present one.
+func (r reports) awaitsNode(state *metadata.State) bool {
+	isAwaited := func(node metadata.Node) bool {
+		return r[node.ID] == nil || r[node.ID].HasUnindexedReplicas ||
+			slices.ContainsFunc(state.Shards, func(shard metadata.Shard) bool {
+				return slices.Contains(shard.Target, node.ID) && !slices.Contains(shard.Members, node.ID)
+			})
+	}
+	return textschema.IsUpgrading(state.Schema) && slices.ContainsFunc(listNodesWithReplicas(state), isAwaited)
 }
 
 func hasComponent(report *peerpb.GetProgressResponse, id record.ComponentID) bool {
@@ -184,7 +189,7 @@ func (m *Manager) checkBuildLimit(ctx context.Context, state *metadata.State) er
 	}
 	if schema.Building == 0 && len(schema.BuildingComponents) == 1 && schema.GetTextReplacement() != nil {
 		collected := m.collectReports(ctx, state)
-		if collected.awaitsSilentNode(state) {
+		if collected.awaitsNode(state) {
 			return nil
 		}
 		for _, report := range collected {

@@ -43,16 +43,23 @@ func TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode(t *testing.T) {
 		Schema: schema, Nodes: []metadata.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}},
 		Shards: []metadata.Shard{{Members: []transport.NodeID{1, 2, 3}}},
 	}
+	var rebuildingID transport.NodeID
 	isComplete := func(ids ...transport.NodeID) bool {
 		collected := reports{}
 		for _, id := range ids {
-			collected[id] = &peerpb.GetProgressResponse{CompleteComponents: []uint32{uint32(schema.Text.NextIndex.ID)}}
+			collected[id] = &peerpb.GetProgressResponse{
+				CompleteComponents: []uint32{uint32(schema.Text.NextIndex.ID)}, HasUnindexedReplicas: id == rebuildingID,
+			}
 		}
 		return len(collected.findCompleteComponents(state)) > 0
 	}
 	textschema.PlanUpgrade(schema, version.Current)
 	require.False(t, isComplete(1, 2, 4))
 	require.True(t, isComplete(1, 2, 3), "node 4 has no replica")
+	rebuildingID = 3
+	require.False(t, isComplete(1, 2, 3), "node 3 has yet to index a replica")
+	rebuildingID, state.Shards[0].Target = 0, []transport.NodeID{1, 2, 4}
+	require.False(t, isComplete(1, 2, 3, 4), "node 4 has yet to receive a replica")
 
 	schema.Fields[0].Weight = 3
 	textschema.PlanIndex(schema, version.Current)

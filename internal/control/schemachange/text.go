@@ -40,9 +40,10 @@ func (m *Manager) AdoptTextSettings(ctx context.Context, message *lagboundv1.Sch
 		return nil
 	}
 	planIndex := textschema.PlanIndex
-	if isEmpty && hasText {
+	// A resumed restore keeps its index, which PlanIndex would replace if it has another language.
+	if hasText && (isEmpty || message.TextIndexLanguage != nil) {
 		planIndex = func(schema *record.Schema, clusterVersion version.Version) {
-			textschema.PlanRestoredIndex(schema, message.GetTextAnalyzerVersion(), clusterVersion)
+			textschema.PlanRestoredIndex(schema, message, clusterVersion)
 		}
 	}
 	err := m.updateTextWithPlan(ctx, planIndex, func(schema *record.Schema) error {

@@ -9,7 +9,7 @@ var (
 	purgeKeys  = []string{"filter", "dry_run", "max_count"}
 	schemaKeys = []string{
 		"dimensions", "metric", "element_type", "embeddings", "no_default_embedding", "fields", "text", "field_options",
-		"text_analyzer_version",
+		"text_analyzer_version", "text_index_language",
 	}
 	initKeys = []string{
 		"schema", "shards", "replicas", "lag_bound_ms", "expect_nodes", "unindexed_fields", "expected_record_counts",
@@ -88,6 +88,9 @@ func (d *decoder) readSchema(schema *lagboundv1.Schema) error {
 			schema.Text, err = d.readTextSettings()
 		case "text_analyzer_version":
 			schema.TextAnalyzerVersion, err = readUnsigned[uint32](d)
+		case "text_index_language":
+			schema.TextIndexLanguage = new(string)
+			*schema.TextIndexLanguage, err = d.readString()
 		}
 		return err
 	})

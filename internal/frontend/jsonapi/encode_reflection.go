@@ -14,8 +14,8 @@ import (
 // omittedIfUnset has the fields that apply only to some schemas.
 var omittedIfUnset = map[protoreflect.FullName]bool{
 	"lagbound.v1.Schema.text": true, "lagbound.v1.Schema.field_options": true,
-	"lagbound.v1.Schema.text_analyzer_version": true,
-	"lagbound.v1.IndexStatus.weight":           true, "lagbound.v1.IndexStatus.mean_length": true,
+	"lagbound.v1.Schema.text_analyzer_version": true, "lagbound.v1.Schema.text_index_language": true,
+	"lagbound.v1.IndexStatus.weight": true, "lagbound.v1.IndexStatus.mean_length": true,
 	"lagbound.v1.IndexStatus.rebuilding": true, "lagbound.v1.StatusResponse.embeddings": true,
 	"lagbound.v1.FieldOptions.weight": true, "lagbound.v1.FieldOptions.mean_length": true,
 }

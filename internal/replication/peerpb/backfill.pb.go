@@ -73,6 +73,8 @@ type GetProgressResponse struct {
 	CompleteComponents []uint32 `protobuf:"varint,6,rep,packed,name=complete_components,json=completeComponents,proto3" json:"complete_components,omitempty"`
 	// A crash may leave some of complete_components incomplete.
 	HasUnsavedComponents bool `protobuf:"varint,7,opt,name=has_unsaved_components,json=hasUnsavedComponents,proto3" json:"has_unsaved_components,omitempty"`
+	// The index lacks records of a replica, for which complete_components may need more memory.
+	HasUnindexedReplicas bool `protobuf:"varint,8,opt,name=has_unindexed_replicas,json=hasUnindexedReplicas,proto3" json:"has_unindexed_replicas,omitempty"`
 	// One for each replica whose shard has dropped an embedding.
 	EmbeddingDrops []*EmbeddingDrop `protobuf:"bytes,70,rep,name=embedding_drops,json=embeddingDrops,proto3" json:"embedding_drops,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -154,6 +156,13 @@ func (x *GetProgressResponse) GetCompleteComponents() []uint32 {
 func (x *GetProgressResponse) GetHasUnsavedComponents() bool {
 	if x != nil {
 		return x.HasUnsavedComponents
+	}
+	return false
+}
+
+func (x *GetProgressResponse) GetHasUnindexedReplicas() bool {
+	if x != nil {
+		return x.HasUnindexedReplicas
 	}
 	return false
 }
@@ -566,7 +575,7 @@ var File_lagbound_peer_v1_backfill_proto protoreflect.FileDescriptor
 const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\n" +
 	"\x1flagbound/peer/v1/backfill.proto\x12\x10lagbound.peer.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\x80\x03\n" +
+	"\x12GetProgressRequest\"\xb6\x03\n" +
 	"\x13GetProgressResponse\x12%\n" +
 	"\x0eschema_version\x18\x01 \x01(\x04R\rschemaVersion\x12'\n" +
 	"\x0fcomplete_fields\x18\x02 \x01(\x04R\x0ecompleteFields\x12\x1a\n" +
@@ -574,7 +583,8 @@ const file_lagbound_peer_v1_backfill_proto_rawDesc = "" +
 	"\x0eblocked_reason\x18\x04 \x01(\tR\rblockedReason\x12%\n" +
 	"\x0eunsaved_fields\x18\x05 \x01(\x04R\runsavedFields\x12/\n" +
 	"\x13complete_components\x18\x06 \x03(\rR\x12completeComponents\x124\n" +
-	"\x16has_unsaved_components\x18\a \x01(\bR\x14hasUnsavedComponents\x12H\n" +
+	"\x16has_unsaved_components\x18\a \x01(\bR\x14hasUnsavedComponents\x124\n" +
+	"\x16has_unindexed_replicas\x18\b \x01(\bR\x14hasUnindexedReplicas\x12H\n" +
 	"\x0fembedding_drops\x18F \x03(\v2\x1f.lagbound.peer.v1.EmbeddingDropR\x0eembeddingDrops\"j\n" +
 	"\rEmbeddingDrop\x12\x1d\n" +
 	"\n" +

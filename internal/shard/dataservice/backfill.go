@@ -2,11 +2,13 @@ package dataservice
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/shard"
 )
 
 // BackfillServer implements peerpb.BackfillServer.
@@ -21,13 +23,19 @@ func NewBackfillServer(service *Service) *BackfillServer { return &BackfillServe
 // GetProgress implements peerpb.BackfillServer.
 func (b *BackfillServer) GetProgress(context.Context, *peerpb.GetProgressRequest) (*peerpb.GetProgressResponse, error) {
 	var status builder.FieldStatus
+	hasUnindexedReplicas := false
 	if data := b.service.data.Load(); data != nil {
+		// This check comes first, because the end of a rebuild may suspend a component.
+		hasUnindexedReplicas = slices.ContainsFunc(data.Replicas.List(), func(replica *shard.Replica) bool {
+			return replica.GetIndexStatus().Rebuilding
+		})
 		status = data.Builder.GetFieldStatus()
 	}
 	response := &peerpb.GetProgressResponse{
 		SchemaVersion: status.SchemaVersion, Fraction: status.Fraction, BlockedReason: status.BlockedReason,
 		// During a repeated backfill, admission would give the memory of a ready field to other writes.
 		CompleteFields: uint64(status.Complete &^ status.Unsaved), UnsavedFields: uint64(status.Complete & status.Unsaved),
+		HasUnindexedReplicas: hasUnindexedReplicas,
 		HasUnsavedComponents: status.HasUnsavedComponents(), EmbeddingDrops: b.service.listEmbeddingDrops(),
 	}
 	for _, id := range status.CompleteComponents {

@@ -244,6 +244,7 @@ class Schema(TypedDict):
     field_options: NotRequired[dict[str, dict[str, float]]]
     text: NotRequired[TextSettings]
     text_analyzer_version: NotRequired[int]
+    text_index_language: NotRequired[str]
 
 
 class BackupEmbeddings(TypedDict):

@@ -7,6 +7,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 )
 
 // AdoptSettings gives schema the language, synonyms and field options of message, and returns the names of those that
@@ -19,6 +20,9 @@ func AdoptSettings(schema *record.Schema, message *lagboundv1.Schema) (adoptedNa
 	}
 	if err := ParseSchema(requested, message); err != nil {
 		return nil, err
+	}
+	if _, err := getAnalyzer(formatName(message.GetTextIndexLanguage(), analyzer.Version1)); err != nil {
+		return nil, fmt.Errorf("text_index_language: %w", err)
 	}
 	language, synonyms := schema.Text.Language, schema.Text.Synonyms
 	if other := requested.Text.Language; other != "" && other != language {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
@@ -45,15 +46,31 @@ func DescribeAnalyzerVersion(schema *record.Schema, clusterVersion version.Versi
 	return uint32(described)
 }
 
-// PlanRestoredIndex is PlanIndex for an empty cluster that restores a backup with this Schema.TextAnalyzerVersion.
-// The index of a later version may be larger than the backup's source had room for.
-func PlanRestoredIndex(schema *record.Schema, analyzerVersion uint32, clusterVersion version.Version) {
-	selected := min(max(analyzer.Version(analyzerVersion), analyzer.Version1), getLatestVersion(clusterVersion))
-	planIndexWithVersion(schema, selected)
+// DescribeIndexLanguage returns the Schema.TextIndexLanguage of a status.
+func DescribeIndexLanguage(schema *record.Schema) *string {
+	if schema.Text.Index == nil {
+		return nil
+	}
+	textAnalyzer, err := getAnalyzer(schema.Text.Index.Analyzer)
+	if err != nil || textAnalyzer.GetLanguage() == schema.Text.Language {
+		return nil
+	}
+	return new(textAnalyzer.GetLanguage())
 }
 
-func planIndexWithVersion(schema *record.Schema, analyzerVersion analyzer.Version) {
-	schema.Text.Analyzer = formatName(schema.Text.Language, analyzerVersion)
+// PlanRestoredIndex is PlanIndex for a cluster that restores a backup with the schema message. It selects the analyzer
+// that answered in the backup's source, which may have lacked room for the declared one. PlanUpgrade later replaces it.
+func PlanRestoredIndex(schema *record.Schema, message *lagboundv1.Schema, clusterVersion version.Version) {
+	language := schema.Text.Language
+	if message.TextIndexLanguage != nil {
+		language = *message.TextIndexLanguage
+	}
+	selected := min(max(analyzer.Version(message.TextAnalyzerVersion), analyzer.Version1), getLatestVersion(clusterVersion))
+	planIndexWithAnalyzer(schema, formatName(language, selected))
+}
+
+func planIndexWithAnalyzer(schema *record.Schema, name string) {
+	schema.Text.Analyzer = name
 	if schema.PlanTextIndex(); schema.Text.Language == "" && len(schema.ListTextIndexes()) == 0 {
 		schema.Text.Analyzer = ""
 	}
@@ -76,7 +93,7 @@ func PlanIndex(schema *record.Schema, clusterVersion version.Version) {
 			return
 		}
 	}
-	planIndexWithVersion(schema, getLatestVersion(clusterVersion))
+	planIndexWithAnalyzer(schema, getLatestName(schema.Text.Language, clusterVersion))
 }
 
 // InitializeIndex is PlanIndex and CheckSynonyms for the schema of a new cluster, which has no record to index.
