@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -122,7 +123,10 @@ func (n *node) checkStartIsConfirmed(state *metadata.State) error {
 	case status.RequiresRecovery:
 		return errors.New("the node " + metadata.RecoveryAdvice)
 	case len(status.Awaited) > 0:
-		return errors.New("the node " + state.DescribeWait(status.Awaited, status.Awaited))
+		absent := slices.DeleteFunc(slices.Clone(status.Awaited), func(node transport.NodeID) bool {
+			return slices.Contains(status.Running, node)
+		})
+		return errors.New("the node " + state.DescribeWait(status.Awaited, absent))
 	case status.IsPending:
 		return errors.New("the data directory is not confirmed yet, and the node waits for the current metadata and log entries")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/frontend/metrics"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const diskSampleLifetime = time.Second
@@ -40,9 +41,8 @@ func (n *node) completeReport(report *peerpb.NodeReport) {
 	report.RequiresRecovery, report.ConfirmationPending = confirmation.RequiresRecovery, confirmation.IsPending
 	report.ResumeRefusal = n.describeResumeRefusal(n.appliedState.Load(), confirmation)
 	report.LacksLocalStamp = n.runDirectory.LacksStamp()
-	for _, id := range confirmation.Awaited {
-		report.AwaitedVoters = append(report.AwaitedVoters, uint64(id))
-	}
+	report.AwaitedVoters = transport.ConvertIDs[uint64](confirmation.Awaited)
+	report.RunningVoters = transport.ConvertIDs[uint64](confirmation.Running)
 }
 
 func (n *node) getMetricsState(queries *coordinator.Coordinator) (metrics.NodeState, error) {

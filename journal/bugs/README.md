@@ -569,6 +569,9 @@
 - [H385: a compaction of delete markers took the whole reserve](H385-marker-compaction-fills-disk.md)
 - [H443: the procedure for a fenced replica left the shards unavailable](H443-retired-directory-loses-its-stamp.md)
 - [H444: a node that joined after the copies broke a rollback of the whole cluster](H444-later-node-breaks-rollback.md)
+- [H445: a reboot beside an emptied node stops every shard (no fix exists)](H445-reboot-beside-emptied-node.md)
+- [H446: a healthy majority stops when it meets a recovered copy (no fix exists)](H446-recovered-copy-stops-originals.md)
+- [R449: with five replicas, a node that rebooted during a copy waited for a down node](R449-five-replicas-wait-after-reboot.md)
 - [H448: five seconds of read errors made all nodes set intact data aside](H448-read-errors-retire-all-nodes.md)
 - [H452: the machine of a replaced node took its name back](H452-replaced-machine-takes-name-back.md)
 - [H465: one unavailable shard delayed a Go client's writes to the others](H465-unavailable-shard-delays-go-writes.md)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -137,6 +138,31 @@ func TestWaitIsReportedUntilOneCommandEndsIt(t *testing.T) {
 	c.waitForResponse(rebooted[0], "/metrics", metric+"0")
 }
 
+func TestPowerLossAdvisesResumeOnlyWhileANodeHasNoProcess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	c.putRecords("a", 20)
+	c.Kill()
+	slow, healthy := c.nodes[0], c.nodes[1:]
+	rebootNodes(t, slow)
+	require.NoError(t, slow.Signal(syscall.SIGSTOP))
+	rebootNodes(t, healthy...)
+	for _, node := range healthy {
+		c.waitForResponse(node, "/readyz", "waits for n1 to confirm that its data directory is current; no awaited node is down")
+	}
+	c.requireUnavailable(healthy[0])
+	waitUntil(t, func(collector *assert.CollectT) {
+		status := requireSuccess(t, "status", "--endpoints", healthy[0].GRPCAddress)
+		require.Contains(collector, status, "node n3 waits for n1 ")
+		require.NotContains(collector, status, "resume")
+	})
+
+	slow.Kill()
+	c.waitForResponse(healthy[0], "/readyz", "`lagbound resume --without n1`")
+	rebootNodes(t, slow)
+	c.requireHealthy(20)
+}
+
 func TestResumeLastsUntilTheNextReboot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 3})
@@ -178,6 +204,29 @@ func TestMajorityOfFiveVotersConfirmsAReboot(t *testing.T) {
 	}
 	c.nodes[1].Kill()
 	c.putRecords("a", 20)
+}
+
+// To the running nodes, this equals H445, in which the rebooted disk is intact.
+func TestRebootBesideAnEmptiedNodeHidesNoRollback(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 3})
+	emptied, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	lagging.Kill()
+	snapshot := copyDataDirectory(t, restored)
+	c.putRecords("a", 20)
+	c.Kill()
+	rollBackInPlace(t, restored.DataDirectory, snapshot)
+	unmounted := emptied.DataDirectory + "-unmounted"
+	require.NoError(t, os.Rename(emptied.DataDirectory, unmounted))
+	startAndWaitForLog(t, lagging, emptied)
+	rebootNodes(t, restored)
+	c.requireUnavailable(lagging)
+
+	emptied.Kill()
+	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
+	require.NoError(t, os.Rename(unmounted, emptied.DataDirectory))
+	startAndWaitForLog(t, emptied)
+	c.requireHealthy(20)
 }
 
 // This is L25. Even --trust-disk respects a stamp that contradicts the log.

@@ -65,7 +65,7 @@ func listDirectedHazards() []directedHazard {
 		{"stamp-after-sending", "./internal/replication/wal", "TestLocalStampPrecedesDone", replaceText("replication/wal/writer.go",
 			"if err := l.recordSync();", "defer l.recordSync()\nif err := error(nil);")},
 		{"majority-without-new-entry", host, "TestMajorityConfirmsOnlyByCommittingANewEntry", replaceText(groupSource,
-			"g.host.requestEmptyEntry(ctx, node, g.id)", "(wal.EntryID{}), slices.Clone(answering), error(nil)")},
+			"h.requestEmptyEntry(ctx, node, id)", "(wal.EntryID{}), slices.Clone(answering), error(nil)")},
 		{"voter-with-newer-metadata", host, "TestCopyCountsNoVoterThatHasNewerMetadata",
 			replaceText(confirmationSource, "c.config.Metadata.ExcludeNewerNodes(ctx, pending)", "pending")},
 		{"epoch-before-all-handshakes", host, "TestUnconfirmedCopyLeavesItsOriginalUsable", replaceText(groupSource,

@@ -73,12 +73,12 @@ func (c copyMetadata) Refresh(ctx context.Context) error {
 	return err
 }
 
-func (c copyMetadata) ListAssignedGroups() map[membership.GroupID][]transport.NodeID {
+func (c copyMetadata) ListAssignedGroups() map[membership.GroupID]host.AssignedGroup {
 	state, self := c.manager.GetState(), c.manager.config.Self.ID
 	if state == nil {
 		return nil
 	}
-	votersByGroup := map[membership.GroupID][]transport.NodeID{}
+	groups := map[membership.GroupID]host.AssignedGroup{}
 	for _, shard := range state.ListGroups() {
 		if !shard.HasReplica(self) && !slices.Contains(shard.Target, self) {
 			continue
@@ -89,7 +89,7 @@ func (c copyMetadata) ListAssignedGroups() map[membership.GroupID][]transport.No
 		if len(voters) > 2 && !slices.Contains(voters, self) {
 			voters = slices.DeleteFunc(voters, func(node transport.NodeID) bool { return !slices.Contains(shard.Target, node) })
 		}
-		votersByGroup[membership.GroupID(shard.ID)] = voters
+		groups[membership.GroupID(shard.ID)] = host.AssignedGroup{Voters: shard.Members, Witnesses: voters}
 	}
-	return votersByGroup
+	return groups
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,13 +22,20 @@ const trustedDiskTicks = 60
 type CopyMetadata interface {
 	// ListMembers returns all nodes of the cluster, and the number of voters that a shard should have.
 	ListMembers() (nodes []transport.NodeID, replicaCount int)
-	// ListAssignedGroups returns the voters of each group in which this node has, or should have, a replica.
-	ListAssignedGroups() map[membership.GroupID][]transport.NodeID
+	// ListAssignedGroups returns each group in which this node has, or should have, a replica.
+	ListAssignedGroups() map[membership.GroupID]AssignedGroup
 	// ExcludeNewerNodes returns those of nodes that answer before ctx ends, and whose metadata
 	// is no newer than what SetObservedVoters has delivered. It may modify nodes, and is called concurrently.
 	ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID
 	// Refresh makes the copy as new as any update that was committed before the call.
 	Refresh(ctx context.Context) error
+}
+
+// AssignedGroup is a group as the metadata describes it.
+type AssignedGroup struct {
+	Voters []transport.NodeID
+	// Witnesses are Voters without those that this node replaces, if each majority has one of the rest.
+	Witnesses []transport.NodeID
 }
 
 // ConfirmationConfig is the argument of RequireConfirmation.
@@ -58,6 +66,8 @@ type ConfirmationStatus struct {
 	IsPending bool
 	// Awaited are the nodes whose answers or entries some replica needs, in order.
 	Awaited []transport.NodeID
+	// Running are those of Awaited that are not known to be absent, and may therefore answer without an operator.
+	Running []transport.NodeID
 	// AwaitsOnlyReplacedMembers means that Awaited has no witness, so a waiver cannot hide a rollback.
 	AwaitsOnlyReplacedMembers bool
 	// RequiresRecovery means that only ForceMembership can confirm some replica, because it has no witness.
@@ -73,19 +83,27 @@ type confirmation struct {
 	config ConfirmationConfig
 	// refusesNewReplicas holds in phase 1, and isPending in phases 1 and 2.
 	refusesNewReplicas, isPending atomic.Bool
-	// awaitsReplacedMembers means that some replica has needed them in the last round.
-	awaitsReplacedMembers atomic.Bool
 
-	mutex sync.Mutex // Taken after Group.mutex.
-	// witnesses has the nodes that have passed a handshake, or are waived.
+	mutex sync.Mutex // Taken after Group.mutex and peerTable.mutex.
+	// witnesses has the nodes that have been dialed, or are waived.
 	witnesses map[transport.NodeID]witnessState
+	// hasMajority has the groups without a replica here whose majority has confirmed the log.
+	hasMajority map[membership.GroupID]bool
+}
+
+// confirmationAttempt is a replica's part of a confirmation.
+type confirmationAttempt struct {
+	isRunning atomic.Bool
+	// lacksReplacedMembers means that the last attempt has needed the answer of one, and has not had it.
+	lacksReplacedMembers atomic.Bool
 }
 
 type witnessState struct {
 	// handshake is the latest one.
 	handshake handshake
-	// hasNoNewerMetadata is the result of a poll after a handshake. isCounted follows it, between two rounds.
-	isPolling, hasNoNewerMetadata, isCounted bool
+	presence  *transport.PresenceMonitor
+	// isCounted means that a poll after a handshake has found no newer metadata.
+	isPolling, isCounted bool
 	// hasFailedCall is the result of the latest StoreEpoch.
 	hasFailedCall bool
 	isWaived      bool
@@ -109,6 +127,16 @@ func (c *confirmation) updateWitness(node transport.NodeID, update func(*witness
 	}
 }
 
+// getPresence returns the same monitor for node while the confirmation is pending.
+func (c *confirmation) getPresence(node transport.NodeID) *transport.PresenceMonitor {
+	presence := &transport.PresenceMonitor{}
+	c.updateWitness(node, func(w *witnessState) {
+		w.presence = cmp.Or(w.presence, presence)
+		presence = w.presence
+	})
+	return presence
+}
+
 // selectAwaited returns those of nodes that neither answer nor are waived.
 func (c *confirmation) selectAwaited(nodes []transport.NodeID) []transport.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node transport.NodeID) bool {
@@ -120,7 +148,7 @@ func (c *confirmation) selectAwaited(nodes []transport.NodeID) []transport.NodeI
 // RequireConfirmation declares that the log may be out of date. Call it before StartGroup.
 func (h *Host) RequireConfirmation(config ConfirmationConfig) {
 	c := &h.confirmation
-	c.config, c.witnesses = config, map[transport.NodeID]witnessState{}
+	c.config, c.witnesses, c.hasMajority = config, map[transport.NodeID]witnessState{}, map[membership.GroupID]bool{}
 	c.refusesNewReplicas.Store(true)
 	c.isPending.Store(true)
 }
@@ -131,20 +159,28 @@ func (h *Host) GetConfirmationStatus() ConfirmationStatus {
 		return ConfirmationStatus{}
 	}
 	status := ConfirmationStatus{IsPending: true, Awaited: h.confirmation.selectAwaited(h.listVotersOfAbsentReplicas())}
+	awaitsReplacedMembers := false
 	for _, g := range h.listGroups() {
+		awaitsReplacedMembers = awaitsReplacedMembers || g.confirmationAttempt.lacksReplacedMembers.Load() && g.IsUnconfirmedCopy()
 		if witnesses, requiresRecovery := g.listWitnesses(); requiresRecovery {
 			status.RequiresRecovery = true
 		} else {
 			status.Awaited = slices.Concat(status.Awaited, h.confirmation.selectAwaited(witnesses), g.listFloorSources())
 		}
 	}
-	if h.confirmation.awaitsReplacedMembers.Load() {
+	if awaitsReplacedMembers {
 		replaced := h.confirmation.selectAwaited(h.listReplacedMembers())
 		status.AwaitsOnlyReplacedMembers = len(status.Awaited) == 0 && len(replaced) > 0
 		status.Awaited = append(status.Awaited, replaced...)
 	}
 	slices.Sort(status.Awaited)
 	status.Awaited = slices.Compact(status.Awaited)
+	for _, node := range status.Awaited {
+		h.getPeer(node)
+		if !h.confirmation.getPresence(node).IsAbsent() {
+			status.Running = append(status.Running, node)
+		}
+	}
 	return status
 }
 
@@ -176,19 +212,36 @@ func (h *Host) acceptsMessages(id membership.GroupID) bool {
 	return h.startup.isComplete()
 }
 
-// listAbsentReplicas returns the voters of the groups that the node may have joined after its log was copied.
-func (h *Host) listAbsentReplicas() (votersByGroup [][]transport.NodeID) {
-	for id, voters := range h.confirmation.config.Metadata.ListAssignedGroups() {
-		if h.GetGroup(id) == nil {
-			votersByGroup = append(votersByGroup, voters)
-		}
-	}
-	return votersByGroup
+// listAbsentReplicas returns the groups that the node may have joined after its log was copied.
+func (h *Host) listAbsentReplicas() map[membership.GroupID]AssignedGroup {
+	groups := h.confirmation.config.Metadata.ListAssignedGroups()
+	maps.DeleteFunc(groups, func(id membership.GroupID, _ AssignedGroup) bool { return h.GetGroup(id) != nil })
+	return groups
+}
+
+// listUnconfirmedAbsentReplicas is listAbsentReplicas without the groups whose majority has confirmed the log.
+func (h *Host) listUnconfirmedAbsentReplicas() map[membership.GroupID]AssignedGroup {
+	c, groups := &h.confirmation, h.listAbsentReplicas()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(groups, func(id membership.GroupID, _ AssignedGroup) bool { return c.hasMajority[id] })
+	return groups
 }
 
 // listVotersOfAbsentReplicas includes the extra witnesses, so that a node without replicas awaits them too.
-func (h *Host) listVotersOfAbsentReplicas() []transport.NodeID {
-	return append(slices.DeleteFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf), h.listExtraWitnesses()...)
+func (h *Host) listVotersOfAbsentReplicas() (voters []transport.NodeID) {
+	for _, group := range h.listUnconfirmedAbsentReplicas() {
+		voters = append(voters, group.Witnesses...)
+	}
+	slices.Sort(voters)
+	return append(slices.DeleteFunc(voters, h.isSelf), h.listExtraWitnesses()...)
+}
+
+// lacksVotingReplica reports whether the metadata lists the node as a voter of a group in which it has no replica.
+func (h *Host) lacksVotingReplica() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.listAbsentReplicas())), func(group AssignedGroup) bool {
+		return slices.ContainsFunc(group.Voters, h.isSelf)
+	})
 }
 
 func (h *Host) isSelf(node transport.NodeID) bool { return node == h.config.Transport.NodeID() }
@@ -199,7 +252,7 @@ func (h *Host) countHandshakes() {
 	for _, node := range slices.Sorted(maps.Keys(*h.startup.confirmedBy.Load())) {
 		var needsPoll bool
 		h.confirmation.updateWitness(node, func(w *witnessState) {
-			w.isCounted, needsPoll = w.hasNoNewerMetadata, !w.hasNoNewerMetadata && !w.isPolling
+			needsPoll = !w.isCounted && !w.isPolling
 			w.isPolling = w.isPolling || needsPoll
 		})
 		if needsPoll {
@@ -213,7 +266,7 @@ func (c *confirmation) pollWitness(ctx context.Context, node transport.NodeID) {
 	defer cancel()
 	pending := []transport.NodeID{node}
 	current := c.config.Metadata.ExcludeNewerNodes(ctx, pending)
-	c.updateWitness(node, func(w *witnessState) { w.isPolling, w.hasNoNewerMetadata = false, len(current) > 0 })
+	c.updateWitness(node, func(w *witnessState) { w.isPolling, w.isCounted = false, len(current) > 0 })
 }
 
 // advanceConfirmation reports whether the log has every entry that it may have acknowledged.
@@ -221,7 +274,7 @@ func (c *confirmation) pollWitness(ctx context.Context, node transport.NodeID) {
 func (h *Host) advanceConfirmation(ctx context.Context) bool {
 	c := &h.confirmation
 	h.countHandshakes()
-	if !h.confirmReplicas(ctx) {
+	if h.startConfirmationAttempts(ctx) {
 		return false
 	}
 	if c.refusesNewReplicas.Load() {
@@ -232,8 +285,7 @@ func (h *Host) advanceConfirmation(ctx context.Context) bool {
 	}
 	// A split below its parent's floor adds a group.
 	groups := h.listGroups()
-	return !slices.ContainsFunc(groups, (*Group).isBelowVoteFloor) &&
-		!slices.ContainsFunc(slices.Concat(h.listAbsentReplicas()...), h.isSelf) &&
+	return !slices.ContainsFunc(groups, (*Group).isBelowVoteFloor) && !h.lacksVotingReplica() &&
 		!slices.ContainsFunc(h.listGroups(), func(g *Group) bool { return !slices.Contains(groups, g) })
 }
 

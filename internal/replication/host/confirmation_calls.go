@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -25,19 +24,18 @@ type epochReply struct {
 }
 
 // confirmationRound calls StoreEpoch at most once on each node that was counted when the round began.
+// Read the metadata after that, so that it is as new as theirs.
 //
 // Each reply therefore follows the handshakes of all those nodes. An earlier one could lack an entry that was
 // still in transit, and that a leader then committed with a forgotten append before it crashed.
 type confirmationRound struct {
 	confirmation *confirmation
 	calls        map[transport.NodeID]func() (epochReply, error)
-	// lacksReplacedMembers is set if a replica has needed the answer of one, and has not had it.
-	lacksReplacedMembers *atomic.Bool
 }
 
 func (h *Host) newConfirmationRound(ctx context.Context) confirmationRound {
 	c := &h.confirmation
-	round := confirmationRound{c, map[transport.NodeID]func() (epochReply, error){}, &atomic.Bool{}}
+	round := confirmationRound{c, map[transport.NodeID]func() (epochReply, error){}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for node, witness := range c.witnesses {

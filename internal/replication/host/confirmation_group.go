@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 	"github.com/lagbound/lagbound/internal/replication/wal"
@@ -133,39 +134,78 @@ func (g *Group) removeVoteFloor(node transport.NodeID) {
 	}
 }
 
-// confirmReplicas makes one attempt for each unconfirmed replica, and reports whether all have succeeded.
-func (h *Host) confirmReplicas(ctx context.Context) bool {
+// startConfirmationAttempts starts one for each unconfirmed replica that has none, and reports whether any is unconfirmed.
+// It does not wait for them, so that a slow witness delays only the replicas that need it.
+func (h *Host) startConfirmationAttempts(ctx context.Context) (hasUnconfirmedReplica bool) {
 	groups := slices.DeleteFunc(h.listGroups(), func(g *Group) bool { return !g.IsUnconfirmedCopy() })
 	round := h.newConfirmationRound(ctx)
-	requiresAll := h.confirmation.config.RequiresAllVoters || len(h.listExtraWitnesses()) > 0
-	concurrent.RunParallel(len(groups), func(i int) {
-		g := groups[i]
-		witnesses, requiresRecovery := g.listWitnesses()
-		for _, node := range witnesses {
-			h.getPeer(node)
+	for _, g := range groups {
+		if attempt := &g.confirmationAttempt; !attempt.isRunning.Swap(true) {
+			h.tasks.Start(func(context.Context) {
+				defer attempt.isRunning.Store(false)
+				g.attemptConfirmation(ctx, round)
+			})
 		}
-		if !requiresRecovery && !g.confirmWithAll(round, witnesses) && !requiresAll {
-			g.confirmWithMajority(ctx, round, witnesses)
-		}
-	})
-	h.confirmation.awaitsReplacedMembers.Store(round.lacksReplacedMembers.Load())
-	return !slices.ContainsFunc(groups, (*Group).IsUnconfirmedCopy)
+	}
+	return len(groups) > 0
 }
 
-// confirmAbsentReplicas reports whether the voters of all absent replicas have stored the log's epoch.
+func (h *Host) requiresAllVoters() bool {
+	return h.confirmation.config.RequiresAllVoters || len(h.listExtraWitnesses()) > 0
+}
+
+func (g *Group) attemptConfirmation(ctx context.Context, round confirmationRound) {
+	witnesses, requiresRecovery := g.listWitnesses()
+	for _, node := range witnesses {
+		g.host.getPeer(node)
+	}
+	// An earlier attempt may have succeeded since the round began, which leaves no witness.
+	if requiresRecovery || !g.IsUnconfirmedCopy() || g.confirmWithAll(round, witnesses) || g.host.requiresAllVoters() {
+		return
+	}
+	if floors := g.host.confirmWithMajority(ctx, round, g.id, witnesses); floors != nil {
+		g.confirmReplica(floors, false)
+	}
+}
+
+// confirmAbsentReplicas reports whether each group without a replica here has stored the log's epoch,
+// on all its witnesses or on a majority.
 func (h *Host) confirmAbsentReplicas(ctx context.Context) bool {
+	c, round := &h.confirmation, h.newConfirmationRound(ctx)
 	voters := h.listVotersOfAbsentReplicas()
 	for _, node := range voters {
 		h.getPeer(node)
 	}
-	_, isComplete := h.newConfirmationRound(ctx).storeEpochOnAll(voters)
-	return isComplete
+	if _, isComplete := round.storeEpochOnAll(voters); isComplete || h.requiresAllVoters() {
+		return isComplete
+	}
+	groups := h.listUnconfirmedAbsentReplicas()
+	ids := slices.Sorted(maps.Keys(groups))
+	concurrent.RunParallel(len(ids), func(i int) {
+		group := groups[ids[i]]
+		if len(c.selectAwaited(slices.DeleteFunc(slices.Clone(group.Witnesses), h.isSelf))) == 0 {
+			return
+		}
+		others := slices.DeleteFunc(slices.Clone(group.Voters), h.isSelf)
+		for _, node := range others {
+			h.getPeer(node)
+		}
+		// No floor is needed, because each election needs a vote of the majority that has the new entry.
+		if h.confirmWithMajority(ctx, round, ids[i], others) != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.hasMajority[ids[i]] = true
+		}
+	})
+	return false
 }
 
 // confirmWithAll needs every witness, because any of them may be the only one that has counted a forgotten vote or append.
 func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.NodeID) bool {
 	replies, isComplete := round.storeEpochOnAll(witnesses)
-	if isComplete = isComplete && g.excludesRecovery(round, replies); isComplete {
+	lacksReplacedMembers := isComplete && !g.excludesRecovery(round, replies)
+	g.confirmationAttempt.lacksReplacedMembers.Store(lacksReplacedMembers)
+	if isComplete = isComplete && !lacksReplacedMembers; isComplete {
 		floors := voteFloors{}
 		for node, reply := range replies {
 			floors[node] = reply.lastEntries[uint64(g.id)]
@@ -187,16 +227,13 @@ func (g *Group) excludesRecovery(round confirmationRound, replies map[transport.
 	for _, node := range replaced {
 		g.host.getPeer(node)
 	}
-	if _, isComplete := round.storeEpochOnAll(replaced); isComplete || !g.host.maySilentMembersHaveAllKeys() {
-		return true
-	}
-	round.lacksReplacedMembers.Store(true)
-	return false
+	_, isComplete := round.storeEpochOnAll(replaced)
+	return isComplete || !g.host.maySilentMembersHaveAllKeys(round)
 }
 
 // maySilentMembersHaveAllKeys is a condition of a recovery, whose survivors have
 // a replica of every key, and pass no handshake of their former incarnation.
-func (h *Host) maySilentMembersHaveAllKeys() bool {
+func (h *Host) maySilentMembersHaveAllKeys(round confirmationRound) bool {
 	const maxRoundingError = 1e-9
 	var fractions map[transport.NodeID]float64
 	if get := h.confirmation.config.GetStoredKeyFractions; get != nil {
@@ -204,7 +241,7 @@ func (h *Host) maySilentMembersHaveAllKeys() bool {
 	}
 	silentFraction := 0.0
 	for _, node := range slices.Sorted(maps.Keys(fractions)) {
-		if !h.isSelf(node) && !h.IsBanned(node) && !h.confirmation.getWitness(node).isCounted {
+		if !h.isSelf(node) && !h.IsBanned(node) && round.calls[node] == nil {
 			silentFraction += fractions[node]
 			if node != 0 {
 				h.getPeer(node)
@@ -217,26 +254,31 @@ func (h *Host) maySilentMembersHaveAllKeys() bool {
 // confirmWithMajority needs a majority of the group, without this replica, to commit a new entry. Its answers
 // alone would not suffice: a silent leader or candidate may still count a forgotten append or vote, and complete
 // its quorum later. The new entry follows that leader's entries, and outdates that candidate's log.
-func (g *Group) confirmWithMajority(ctx context.Context, round confirmationRound, witnesses []transport.NodeID) {
+// It returns that entry as the floor, or nil.
+func (h *Host) confirmWithMajority(
+	ctx context.Context, round confirmationRound, id membership.GroupID, witnesses []transport.NodeID,
+) voteFloors {
 	answering := slices.DeleteFunc(witnesses, func(node transport.NodeID) bool {
-		return !g.host.confirmation.getWitness(node).isAnswering()
+		return round.calls[node] == nil || !h.confirmation.getWitness(node).isAnswering()
 	})
 	if 2*len(answering) <= len(witnesses) {
-		return
+		return nil
 	}
 	for _, node := range answering {
-		applied, voters, err := g.host.requestEmptyEntry(ctx, node, g.id)
+		applied, voters, err := h.requestEmptyEntry(ctx, node, id)
 		if err != nil {
 			continue
 		}
-		// An unconfirmed voter may be a copy, whose original would lack the epoch.
+		// An unconfirmed voter, or one without its replica, may be a copy, whose original would lack the epoch.
 		replies := round.storeEpoch(answering)
 		maps.DeleteFunc(replies, func(voter transport.NodeID, reply epochReply) bool {
-			return !slices.Contains(voters, voter) || slices.Contains(reply.unconfirmedGroups, uint64(g.id))
+			_, hasReplica := reply.lastEntries[uint64(id)]
+			return !slices.Contains(voters, voter) || !hasReplica || slices.Contains(reply.unconfirmedGroups, uint64(id))
 		})
 		if 2*len(replies) > len(voters) {
-			g.confirmReplica(voteFloors{node: applied}, false)
+			return voteFloors{node: applied}
 		}
-		return
+		break
 	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -28,8 +29,8 @@ type fixedMetadata struct {
 func (m *fixedMetadata) ListMembers() ([]nodeID, int)  { return m.voters, len(m.voters) }
 func (m *fixedMetadata) Refresh(context.Context) error { return nil }
 
-func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID][]nodeID {
-	return map[membership.GroupID][]nodeID{testGroup: m.voters}
+func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID]AssignedGroup {
+	return map[membership.GroupID]AssignedGroup{testGroup: {Voters: m.voters, Witnesses: m.voters}}
 }
 
 func (m *fixedMetadata) ExcludeNewerNodes(ctx context.Context, nodes []nodeID) []nodeID {
@@ -317,6 +318,80 @@ func TestMajorityConfirmsOnlyByCommittingANewEntry(t *testing.T) {
 	c.crash(1)
 	c.write("later")
 	c.requireAgreement([]nodeID{2, 3, 4}, "value", "later")
+}
+
+// startWithoutReplica reboots node 6, which the metadata assigns to a group of five voters, while nodes 4 and 5 are down.
+func startWithoutReplica(t *testing.T, prepare func(*cluster)) *cluster {
+	voters := []nodeID{1, 2, 3, 4, 5}
+	c := startCluster(t, voters...)
+	c.start(6)
+	c.write("value")
+	c.requireAgreement(voters, "value")
+	c.crash(4, 5, 6)
+	c.copiedNodes, c.copyMetadata.voters = []nodeID{6}, voters
+	prepare(c)
+	c.start(6)
+	return c
+}
+
+func (c *cluster) requireRefusesNewReplicas(node nodeID, expectedAwaited ...nodeID) {
+	h := c.getProcess(node).host
+	c.waitUntil("the running voters have answered", func() bool {
+		return slices.Equal(h.GetConfirmationStatus().Awaited, expectedAwaited)
+	})
+	c.waitForElections(node)
+	require.True(c.t, h.confirmation.refusesNewReplicas.Load())
+}
+
+func TestMajorityConfirmsANodeWithoutAReplicaByCommittingANewEntry(t *testing.T) {
+	c := startWithoutReplica(t, func(c *cluster) {
+		for _, node := range []nodeID{1, 2} {
+			c.block(node, 3)
+			c.block(3, node)
+		}
+	})
+	c.requireRefusesNewReplicas(6, 4, 5)
+	c.heal()
+	c.waitUntilConfirmed(6)
+	c.moveGroup([]nodeID{1, 2, 3, 6}, []nodeID{4, 5})
+	c.requireAgreement([]nodeID{1, 6}, "value")
+}
+
+func TestMajorityConfirmsNoNodeWithoutAReplicaThatRequiresAllVoters(t *testing.T) {
+	c := startWithoutReplica(t, func(c *cluster) { c.confirmation.RequiresAllVoters = true })
+	c.requireRefusesNewReplicas(6, 4, 5)
+}
+
+func TestHungWitnessDelaysOnlyTheReplicasThatNeedIt(t *testing.T) {
+	const otherGroup = testGroup + 1
+	c := startCluster(t, 1, 2)
+	c.start(3)
+	c.write("value")
+	c.crash(1, 2)
+	c.copiedNodes = []nodeID{1}
+	p := c.openProcess(1)
+	c.createGroup(otherGroup, 1, 3)
+	c.getProcess(3).logBlocker.blockIf(func(errorfs.OpKind) bool { return true })
+	defer c.getProcess(3).logBlocker.resume()
+	p.host.Start()
+	isStoringEpoch := &c.getProcess(3).host.peers.getInbound(1).isStoringEpoch
+	c.waitUntil("node 3 waits for its disk", isStoringEpoch.Load)
+
+	c.start(2)
+	c.waitUntil("node 2 has confirmed its group", func() bool { return !c.getGroup(1).IsUnconfirmedCopy() })
+	require.False(t, p.host.confirmation.getWitness(3).hasFailedCall, "the call to node 3 has timed out first")
+}
+
+func TestOnlyAWitnessWithoutAProcessIsAbsent(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(1, 3)
+	c.copiedNodes, c.copyMetadata.unansweredNode = []nodeID{3}, 2
+	c.start(3)
+	c.waitUntil("node 1 is absent", func() bool {
+		status := c.getProcess(3).host.GetConfirmationStatus()
+		return slices.Equal(status.Awaited, []nodeID{1, 2}) && slices.Equal(status.Running, []nodeID{2})
+	})
 }
 
 func TestUnconfirmedVotersAreNoMajority(t *testing.T) {

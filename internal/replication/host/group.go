@@ -45,6 +45,8 @@ type Group struct {
 	removal    removalCheck
 	unapplied  unappliedWrites
 	voteFloors voteFloors
+	// confirmationAttempt needs no mutex.
+	confirmationAttempt confirmationAttempt
 
 	syncMeter, applyMeter slowness.Meter
 }

@@ -33,6 +33,8 @@ type peer struct {
 	host *Host
 	node transport.NodeID
 	stop context.CancelFunc
+	// presence outlasts the peer, which ends when it is idle.
+	presence *transport.PresenceMonitor
 	// wakeup tells the peer's goroutine that the stream has a backlog.
 	wakeup chan struct{}
 	// silentCount is compared with maxSilentCount.
@@ -104,7 +106,7 @@ func (p *peer) run(ctx context.Context) {
 }
 
 func (p *peer) runStream(ctx context.Context) (wasOpen bool, err error) {
-	stream, err := p.host.config.Transport.OpenStream(ctx, p.node, messageStreamName)
+	stream, err := p.presence.OpenStream(ctx, p.host.config.Transport, p.node, messageStreamName)
 	if err != nil {
 		return false, err
 	}

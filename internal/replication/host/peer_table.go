@@ -41,6 +41,7 @@ func (h *Host) getPeer(node transport.NodeID) *peer {
 	if p = h.peers.outbound[node]; p == nil {
 		ctx, stop := context.WithCancel(h.ctx)
 		p = &peer{host: h, node: node, stop: stop, wakeup: make(chan struct{}, 1), usedTick: h.tick.Load()}
+		p.presence = h.confirmation.getPresence(node)
 		h.peers.outbound[node] = p
 		h.tasks.Start(func(context.Context) { p.run(ctx) })
 	}

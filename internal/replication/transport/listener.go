@@ -19,6 +19,9 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// errStarting is a refusal, whose text is part of the wire format.
+var errStarting = errors.New("the node is starting")
+
 // grpcListener hands the connections that are not Streams to the gRPC server.
 type grpcListener struct {
 	net.Listener
@@ -60,7 +63,7 @@ func (t *Transport) Serve() error {
 	return <-t.acceptResult
 }
 
-// StartAccepting makes the transport close each connection until Serve, so that a probe of its address is not Silent.
+// StartAccepting makes the transport end each connection until Serve, so that a probe of its address is not Silent.
 func (t *Transport) StartAccepting() {
 	t.acceptLoopOnce.Do(func() {
 		go func() { t.acceptResult <- t.runAcceptLoop() }()
@@ -73,8 +76,6 @@ func (t *Transport) runAcceptLoop() error {
 	for {
 		connection, err := t.config.Listener.Accept()
 		switch {
-		case err == nil && !t.isServing.Load():
-			_ = connection.Close() // Nothing was sent on it.
 		case err == nil:
 			onPreface := unidentified.add(connection, maxCount)
 			if !t.tasks.Start(func(context.Context) { t.serveConnection(connection, onPreface) }) {
@@ -105,7 +106,7 @@ func (t *Transport) serveConnection(connection net.Conn, onPreface func()) {
 	case err != nil:
 	case string(preface) == streamPreface:
 		err = t.serveStream(newSocket(connection), timeout)
-	default:
+	case t.isServing.Load():
 		select {
 		case t.grpcListener.connections <- replayingConnection{
 			connection, io.MultiReader(bytes.NewReader(preface), connection), cancel,
@@ -136,6 +137,14 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		return decoder.Err()
 	}); err != nil {
 		return err
+	}
+	if !t.isServing.Load() {
+		// A caller would take a refusal for that of another node, so it gets none.
+		if name == callStreamName {
+			return errStarting
+		}
+		defer stream.WaitUntilDrained()
+		return errors.Join(errStarting, stream.Send(nil, []byte(errStarting.Error())))
 	}
 	// Each unary call has its own identity.
 	own, isCallStream := t.incarnation.Load(), name == callStreamName

@@ -195,7 +195,10 @@ func (t *Transport) dialWithHeader(ctx context.Context, address, header, name st
 	defer cancel()
 	connection, err := t.config.Dial(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, dialError{err}
+	}
+	if onConnect, exists := ctx.Value(connectHookKey{}).(func()); exists {
+		onConnect()
 	}
 	base := newSocket(connection)
 	stream := newStream(base, t.wrapClientTLS(base, address), &t.frames)

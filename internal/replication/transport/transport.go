@@ -88,7 +88,7 @@ type Transport struct {
 	methods        map[string]*unaryMethod
 	streamHandlers map[string]StreamHandler
 
-	// Until isServing, the accept loop closes each connection.
+	// Until isServing, each connection ends after its hello.
 	isServing      atomic.Bool
 	acceptLoopOnce sync.Once
 	acceptResult   chan error

@@ -25,6 +25,7 @@ func getProfiles() map[string]profile {
 		"membership-stops": {
 			func(s *settings) { runOnce(s); s.hasSmallThresholds = false }, (*cluster).stopDuringMembershipChanges,
 		},
+		"power-loss":         {func(s *settings) { runOnce(s); s.nodeCount = chooseOne(3, 3, 5) }, (*cluster).cutPowerOfAll},
 		"stalled-new-leader": {runOnce, (*cluster).stallNewLeaderBeforeSnapshot},
 		"rollbacks": {adjustSettings: func(s *settings) {
 			truncateSoon(s)

@@ -139,32 +139,40 @@ func (s *State) ListUnavailablePeers(
 }
 
 // ListWaitWarnings describes each node that waits for a confirmation. All name one command, which ends
-// every wait, except that of a node with proof that its data directory is outdated.
+// every wait for an absent node, except that of a node with proof that its data directory is outdated.
+// A node is not absent if it has a report, or if any node that awaits it finds it running.
 func (s *State) ListWaitWarnings(reports map[transport.NodeID]*peerpb.NodeReport) (warnings []string) {
-	var allAwaited []transport.NodeID
+	var absent, running []transport.NodeID
 	for _, report := range reports {
+		running = append(running, transport.ConvertIDs[transport.NodeID](report.GetRunningVoters())...)
 		if report.GetResumeRefusal() == "" {
-			allAwaited = append(allAwaited, transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters())...)
+			absent = append(absent, transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters())...)
 		}
 	}
+	absent = slices.DeleteFunc(absent, func(id transport.NodeID) bool { return reports[id] != nil || slices.Contains(running, id) })
 	for _, node := range s.Nodes {
 		if report := reports[node.ID]; report.GetResumeRefusal() != "" {
 			warnings = append(warnings, "node "+node.Name+" "+report.ResumeRefusal)
 		} else if report.GetRequiresRecovery() {
 			warnings = append(warnings, "node "+node.Name+" "+RecoveryAdvice)
 		} else if awaited := transport.ConvertIDs[transport.NodeID](report.GetAwaitedVoters()); len(awaited) > 0 {
-			warnings = append(warnings, "node "+node.Name+" "+s.DescribeWait(awaited, allAwaited))
+			warnings = append(warnings, "node "+node.Name+" "+s.DescribeWait(awaited, absent))
 		}
 	}
 	return warnings
 }
 
-// DescribeWait completes a sentence about a node that waits for awaited, with the command that waives absent.
+// DescribeWait completes a sentence about a node that waits for awaited. If one of them is
+// in absent, it has the command that waives all of absent.
 func (s *State) DescribeWait(awaited, absent []transport.NodeID) string {
-	listNames := func(ids []transport.NodeID) []string {
-		return slices.Compact(slices.Sorted(slices.Values(s.ListNamesOrIDs(ids))))
+	joinNames := func(ids []transport.NodeID, separator string) string {
+		return strings.Join(slices.Compact(slices.Sorted(slices.Values(s.ListNamesOrIDs(ids)))), separator)
 	}
-	return fmt.Sprintf("waits for %[1]s to confirm that its data directory is current; "+
-		"bring back %[1]s with the same data, or, if that is lost or set aside, run `lagbound resume --without %s`",
-		strings.Join(listNames(awaited), ", "), strings.Join(listNames(absent), ","))
+	text := fmt.Sprintf("waits for %s to confirm that its data directory is current; ", joinNames(awaited, ", "))
+	missing := slices.DeleteFunc(slices.Clone(awaited), func(id transport.NodeID) bool { return !slices.Contains(absent, id) })
+	if len(missing) == 0 {
+		return text + "no awaited node is down, so the wait ends by itself unless one stays paused, is cut off or has a hung disk"
+	}
+	return text + fmt.Sprintf("bring back %s with the same data, or, if that is lost or set aside, run `lagbound resume --without %s`",
+		joinNames(missing, ", "), joinNames(absent, ","))
 }
