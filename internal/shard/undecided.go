@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/shard/statemachine"
 )
@@ -26,32 +27,33 @@ type undecidedKeys struct {
 	err  error
 }
 
-// listUndecidedKeys returns the sorted keys that entries may change.
-func (r *Replica) listUndecidedKeys(entries replica.Undecided) ([]record.Key, error) {
-	cache := &r.undecided
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	group := r.getGroup()
-	if group == nil {
-		return nil, errNoGroup
-	}
-	if cache.entries != entries {
-		cache.entries, cache.keys = entries, nil
-		cache.err = group.VisitUndecided(entries, func(command []byte) (err error) {
-			if cache.keys, err = statemachine.AppendChangedKeys(cache.keys, command); len(cache.keys) > maxUndecidedKeyCount {
-				cache.keys, err = nil, fmt.Errorf("they change over %d records", maxUndecidedKeyCount)
+// listKeys returns the sorted keys that entries may change. visitUndecided is that method of the replica's group.
+func (c *undecidedKeys) listKeys(
+	entries replica.Undecided, visitUndecided func(replica.Undecided, func(command []byte) error) error,
+) ([]record.Key, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries != entries || errors.Is(c.err, host.ErrLogRead) {
+		c.entries, c.keys = entries, nil
+		c.err = visitUndecided(entries, func(command []byte) (err error) {
+			if c.keys, err = statemachine.AppendChangedKeys(c.keys, command); len(c.keys) > maxUndecidedKeyCount {
+				c.keys, err = nil, fmt.Errorf("they change over %d records", maxUndecidedKeyCount)
 			}
 			return err
 		})
-		slices.SortFunc(cache.keys, record.Key.Compare)
+		slices.SortFunc(c.keys, record.Key.Compare)
 	}
-	return cache.keys, cache.err
+	return c.keys, c.err
 }
 
 // checkUndecided returns an error if entries may change a record that request needs.
 // isComplete means that they change no record at all.
 func (r *Replica) checkUndecided(entries replica.Undecided, request BarrierRequest) (isComplete bool, err error) {
-	undecided, err := r.listUndecidedKeys(entries)
+	group := r.getGroup()
+	if group == nil {
+		return false, errNoGroup
+	}
+	undecided, err := r.undecided.listKeys(entries, group.VisitUndecided)
 	if err != nil || len(undecided) == 0 {
 		return err == nil, err
 	}

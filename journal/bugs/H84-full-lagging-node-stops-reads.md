@@ -30,4 +30,18 @@ If that disk failed too, the shard would need `recover`, although its other two 
 
 **What remains.** Reads of the undecided keys, and index queries of their shard, which must cover every write that may have been acknowledged. `h84_undecided_writes_stop_queries.py` shows it.
 
+A query whose answer depends on an undecided write has no fix. Let n0 be down, n2 full, and let n1's log end with a create that n1 does not know to be committed.
+
+| | execution 1 | execution 2 |
+|---|---|---|
+| The create | n0 led, stored it, and acknowledged it. It failed before its commit notice left. | n0 led, and lost power before its own sync. |
+| A count without the record | misses an acknowledged write. | is right. |
+| A count with the record | is right. | is undone if n1 fails and n0 returns, which is a minority at any time. |
+
+n1 and n2 are the same in both, so each answer is wrong in one. The script sends such a count. A query that no undecided write affects could be answered, by evaluating it against both versions of each undecided record.
+That was not built: the versions are the results of apply, with conditions, increments and purges, so every kind of query would need a second path over entries that are not applied. `allow_partial` answers for the other shards.
+
+**A further fault.** The shard cached a failed read of the undecided entries like a refusal, so one `EIO` stopped its key reads for the rest of the term. That came from reading.
+Such a read is now repeated, which `TestOnlyAFailedReadOfUndecidedEntriesIsRepeated` shows.
+
 **Tests.** `TestKeyReadsContinueWhileTheOnlyFollowerIsFullAndBehind` runs under the checked workload. With the comparison of keys removed, its checker found stale reads. `replica/stalled_read_test.go` covers the confirmation.

@@ -11,7 +11,12 @@ Release 0.6.0 answered them.
 
 **Test.** `TestAnnouncedSchemaMayComeFromAnotherNode`.
 
-**Cost.** None while the schema is current. Such a request still waits for the next round of discovery, and is `UNAVAILABLE` if that takes over a second.
-
-**What remains.** With the fix, 2 of 11 runs still had `UNAVAILABLE`, for up to 4 s. Both followed a pause, probably because a buffered poll of the dead leader suspends discovery for 3 s.
+**A second cause.** With that fix, 2 of 11 runs still had `UNAVAILABLE`, for up to 4 s. Both followed a pause, probably because a buffered poll of the dead leader suspends discovery for 3 s.
 Running discovery whenever a newer schema is announced was not adopted: a node that has outlived a rollback also announces one, and its state might then spread while a leader exists.
+
+A request that waits for an announced schema now makes the node ask all metadata voters at once, for at most 300 ms. If none names a leader, it runs a round of discovery at once. That is the condition of the periodic discovery, without its 3 s.
+`TestAnnouncedSchemaIsDiscoveredWithoutALeader` fails without that round, and `TestAnnouncedSchemaIsNotDiscoveredBesideALeader` without its condition.
+
+**Cost.** None while the schema is current. Otherwise each round calls every metadata voter once more.
+
+**What remains.** A request can still be `UNAVAILABLE` in the second for which a voter names a leader that has failed silently, or if none of the three members that a round asks has the schema.

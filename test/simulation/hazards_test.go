@@ -77,7 +77,7 @@ func listDirectedHazards() []directedHazard {
 			replaceText(confirmationSource, "wasWaiting = true",
 				"wasWaiting = true\nh.log.WitnessStamp(uint64(node)+100, h.log.GetStamp())"),
 			replaceText(groupSource, "for _, node := range witnesses {", `for _, node := range witnesses {
-				if h.log.GetWitnessedStamp(uint64(node)+100).Counter > 0 { h.WaiveWitnesses([]transport.NodeID{node}) }`))},
+				if h := g.host; h.log.GetWitnessedStamp(uint64(node)+100).Counter > 0 { h.WaiveWitnesses([]transport.NodeID{node}) }`))},
 		{"mismatch-sets-data-aside", operations, "TestRollbackInPlaceExpiresUndoneCursorsAndRepeatsNoVersion", slices.Concat(
 			replaceText(nodeSource, "import (", "import (\n\"github.com/lagbound/lagbound/internal/base/safefile\""),
 			replaceText(nodeSource, "GetVerdict()", "GetVerdict()\nif verdict == rundir.Mismatched { return safefile.ErrCorrupt }"))},

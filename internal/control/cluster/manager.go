@@ -115,8 +115,10 @@ type Manager struct {
 	register atomic.Pointer[register]
 	// registerChanged wakes runRegisterLoop.
 	registerChanged chan struct{}
-	publisher       publisher
-	postponements   postponements
+	// schemaAwaited wakes runSchemaDiscoveryLoop.
+	schemaAwaited chan struct{}
+	publisher     publisher
+	postponements postponements
 	// incarnation changes only under localCopy.mutex.
 	incarnation atomic.Pointer[localIncarnation]
 	discoverer  *discovery.Discoverer
@@ -155,6 +157,7 @@ func Open(config Config) (*Manager, error) {
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
 	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
+	m.schemaAwaited = make(chan struct{}, 1)
 	m.adoptionToken = make(chan struct{}, 1)
 	if err := errors.Join(m.loadLocalCopy(), m.loadRegister(), m.loadPostponements()); err != nil {
 		return nil, err
@@ -196,6 +199,7 @@ func (m *Manager) Start(host *host.Host) error {
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.discoverer.Run, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
 		m.runReservationLoop, m.runFinalizationLoop, m.runAnnouncedSchemaLoop, m.runPostponementLoop, m.runHistoryCheckLoop,
+		m.runSchemaDiscoveryLoop,
 	} {
 		m.loops.Go(loop)
 	}

@@ -3,12 +3,14 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -56,7 +58,9 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 			return nil, apierror.New(apierror.InvalidArgument,
 				"the name %s belongs to the live node at %s; choose another --name", node.Name, namesake.PeerAddress)
 		}
-		deadID, downIDs = namesake.ID, state.ListUnavailablePeers(namesake.ID, m.CollectReports(ctx))
+		// A fenced replica has no history, so the reports follow the comparison.
+		deadID, downIDs = namesake.ID, m.listConflictingPeers(ctx, state, namesake.ID)
+		downIDs = append(downIDs, state.ListUnavailablePeers(namesake.ID, m.CollectReports(ctx))...)
 	}
 	admit := func(state *metadata.State) error {
 		if err := state.CheckRejoin(node, former); err != nil {
@@ -68,6 +72,21 @@ func (m *Manager) serveJoin(ctx context.Context, request *peerpb.JoinRequest) (*
 		return nil, err
 	}
 	return &peerpb.JoinResponse{State: m.localCopy.current.Load().Data}, nil
+}
+
+// listConflictingPeers returns the other voters of node's groups that cannot form a majority, because their logs conflict.
+func (m *Manager) listConflictingPeers(ctx context.Context, state *metadata.State, node transport.NodeID) []transport.NodeID {
+	groupsByNode := map[transport.NodeID][]membership.GroupID{}
+	for _, group := range state.ListGroups() {
+		for _, voter := range group.Members {
+			if voter != node && slices.Contains(group.Members, node) {
+				groupsByNode[voter] = append(groupsByNode[voter], membership.GroupID(group.ID))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return m.host.ListConflictingNodes(ctx, groupsByNode)
 }
 
 // checkRejoin is State.CheckRejoin, and also refuses a machine that advertises a name which now leads to its replacement.

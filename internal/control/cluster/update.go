@@ -37,6 +37,9 @@ func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
 	if err := m.CheckAttached(); err != nil {
 		return nil, err
 	}
+	if m.lacksAnnouncedSchema() {
+		concurrent.Signal(m.schemaAwaited)
+	}
 	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: version})
 }
 

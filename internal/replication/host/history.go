@@ -64,6 +64,36 @@ func (h *Host) fetchHistory(ctx context.Context, node transport.NodeID, id membe
 	return fetched, nil
 }
 
+// ListConflictingNodes returns the nodes whose committed entries of a group contradict those of another node.
+// One of each such pair is about to be fenced. It omits what has not arrived when ctx ends.
+func (h *Host) ListConflictingNodes(
+	ctx context.Context, groupsByNode map[transport.NodeID][]membership.GroupID,
+) (conflicting []transport.NodeID) {
+	nodes := slices.Sorted(maps.Keys(groupsByNode))
+	histories := make([]map[membership.GroupID]wal.History, len(nodes))
+	concurrent.RunParallel(len(nodes), func(i int) {
+		histories[i] = map[membership.GroupID]wal.History{}
+		for _, id := range groupsByNode[nodes[i]] {
+			if !h.isSelf(nodes[i]) {
+				fetched, _ := h.fetchHistory(ctx, nodes[i], id) // An empty history conflicts with none.
+				histories[i][id] = fetched.History
+			} else if g := h.GetGroup(id); g != nil {
+				histories[i][id] = g.getHistory()
+			}
+		}
+	})
+	for i, node := range nodes {
+		if slices.ContainsFunc(groupsByNode[node], func(id membership.GroupID) bool {
+			return slices.ContainsFunc(histories, func(other map[membership.GroupID]wal.History) bool {
+				return histories[i][id].ConflictsWith(other[id])
+			})
+		}) {
+			conflicting = append(conflicting, node)
+		}
+	}
+	return conflicting
+}
+
 // listGroupsWithoutEarlierTerms includes each group whose node has crashed between a snapshot's install and ExtendHistory.
 func (h *Host) listGroupsWithoutEarlierTerms() []*Group {
 	return slices.DeleteFunc(h.listGroups(), func(g *Group) bool {

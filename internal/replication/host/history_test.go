@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
 // continueWithoutWitness runs nodes 2 and 3 without the value "majority", which only the stopped node 1 has.
@@ -39,6 +41,21 @@ func (c *cluster) requireWitnessKeepsItsData() {
 		values = append(values, string(entries[0].GetData()))
 	}
 	require.Contains(c.t, values, "majority")
+}
+
+func TestConflictIsListedBeforeTheWitnessIsFenced(t *testing.T) {
+	c := continueWithoutWitness(t)
+	c.requireAgreement([]nodeID{2, 3}, "diverged")
+	listConflicts := func(caller, other nodeID) []nodeID {
+		groups := []membership.GroupID{testGroup}
+		return c.getProcess(caller).host.ListConflictingNodes(t.Context(), map[nodeID][]membership.GroupID{caller: groups, other: groups})
+	}
+	require.Empty(t, listConflicts(2, 3))
+	c.block(2, 1)
+	c.block(1, 3)
+	c.start(1)
+	c.waitUntil("the histories conflict", func() bool { return slices.Equal(listConflicts(1, 2), []nodeID{1, 2}) })
+	require.False(t, c.getGroup(1).GetStatus().IsFenced)
 }
 
 func TestWitnessIsFencedAfterTheLogIsTruncated(t *testing.T) {

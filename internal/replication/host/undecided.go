@@ -9,6 +9,9 @@ import (
 
 const undecidedReadBytes = 256 << 10
 
+// ErrLogRead is a failure of VisitUndecided that a repeated call may not have.
+var ErrLogRead = errors.New("cannot read the Raft log")
+
 // UndecidedError ends a read barrier whose replica has applied every committed entry, except perhaps those of Undecided.
 // The caller may read the data that none of those entries changes.
 type UndecidedError struct{ replica.Undecided }
@@ -27,7 +30,7 @@ func (g *Group) VisitUndecided(entries replica.Undecided, visit func(command []b
 			return fmt.Errorf("term %d has ended", entries.Term)
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrLogRead, err)
 		}
 		for _, entry := range batch {
 			if replica.IsMembershipEntry(entry) {

@@ -108,6 +108,11 @@ func (d *Discoverer) DiscoverMember(ctx context.Context, node transport.NodeID) 
 	}
 }
 
+// DiscoverSomeMembers learns from a sample of the other members.
+func (d *Discoverer) DiscoverSomeMembers(ctx context.Context) {
+	d.discoverNodes(ctx, sampleAddresses(d.listMemberAddresses()))
+}
+
 func (d *Discoverer) callDiscover(ctx context.Context, address string) (*peerpb.DiscoverResponse, error) {
 	request, state := &peerpb.DiscoverRequest{Node: metadata.NewDescriptor(d.config.Self)}, d.member.GetState()
 	if state != nil {
