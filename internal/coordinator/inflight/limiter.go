@@ -36,6 +36,8 @@ const (
 const (
 	// callBytes covers a call's goroutine, headers and transport state.
 	callBytes = 12 << 10
+	// callGarbageBytes is about what a refused call allocates.
+	callGarbageBytes = 4 << 10
 	// initialBytes is what a request may charge before its reservation grows.
 	initialBytes = 4 << 10
 	// largeBytes is the size above which largeCeilingShare applies.
@@ -81,6 +83,9 @@ func NewLimiter(budget *memory.Budget, connections *ConnectionSet, connectionByt
 
 // ThrottleInput is memory.Budget.ThrottleInput on the budget of requests.
 func (l *Limiter) ThrottleInput(size int) { l.budget.ThrottleInput(size) }
+
+// ThrottleCall is ThrottleInput for the garbage that a call leaves even if it is refused. It precedes Admit.
+func (l *Limiter) ThrottleCall() { l.ThrottleInput(callGarbageBytes) }
 
 func (l *Limiter) getShare(share int64) int64 { return l.budget.Limit() / shareCount * share }
 

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -97,6 +98,7 @@ func (c limitingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credent
 		Conn: securedSocket, AuthInfo: authInfo, socket: socket,
 		slot: slot, limiter: c.limiter, endHandshake: endHandshake, serverContext: c.ctx, startQueue: c.startQueue,
 	}
+	connection.input = bufio.NewReaderSize(socketReader{connection}, readBufferBytes)
 	connection.ctx, connection.cancel = context.WithCancel(context.Background())
 	return connection, connection, nil
 }
@@ -107,6 +109,7 @@ type connection struct {
 	credentials.AuthInfo
 	// socket is the connection below TLS. Closing it never blocks.
 	socket     net.Conn
+	input      *bufio.Reader
 	slot       *inflight.Connection
 	limiter    *inflight.Limiter
 	startQueue *startQueue
@@ -132,9 +135,19 @@ func getConnection(ctx context.Context) *connection {
 	return client.AuthInfo.(*connection)
 }
 
-// Read yields while the socket has a backlog. Otherwise grpc-go's reader buffers
-// thousands of new calls before any handler runs to refuse them.
+// Read waits for room in the startQueue. grpc-go has no buffer of its own and reads one frame at a time, so a
+// connection adds at most one call to a full queue. With a check for each buffer, it would add all calls in that.
 func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.input.Read(buffer)
+	c.startQueue.waitForRoom()
+	return count, err
+}
+
+// socketReader fills the buffer of a connection.
+type socketReader struct{ *connection }
+
+// Read yields while the socket has a backlog, so that the other connections get their turns.
+func (c socketReader) Read(buffer []byte) (int, error) {
 	if c.hasBacklog {
 		runtime.Gosched()
 	}
@@ -146,7 +159,6 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			c.endHandshake()
 		}
 	}
-	c.startQueue.waitForRoom()
 	return count, err
 }
 

@@ -93,7 +93,7 @@ func NewServer(config Config) *grpc.Server {
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes),
+		grpc.ReadBufferSize(0), // See connection.Read.
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxConcurrentStreams(record.MaxCallsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderBytes),

@@ -29,7 +29,7 @@ func (q *startQueue) addCall(ctx context.Context, _ *tap.Info) (context.Context,
 	return context.WithValue(ctx, stopRemovalKey{}, context.AfterFunc(ctx, q.decrementLength)), nil
 }
 
-// removeCall is the first step of every handler.
+// removeCall is called by every handler before it admits its call.
 func (q *startQueue) removeCall(ctx context.Context) {
 	if stopRemoval := ctx.Value(stopRemovalKey{}).(func() bool); stopRemoval() {
 		q.decrementLength()

@@ -46,6 +46,8 @@ type call struct {
 }
 
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
+	// Throttled calls fill the startQueue, which stops the connections' readers.
+	m.server.limiter.ThrottleCall()
 	m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
 	ctx, trace := m.startTrace(stream)

@@ -102,6 +102,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *handler) dispatch(e *exchange) error {
+	h.limiter.ThrottleCall()
 	if h.config.Tokens == nil {
 		if err := checkSameOrigin(e.request, h.config.AllowedHosts); err != nil {
 			return err
