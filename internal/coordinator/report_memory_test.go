@@ -19,13 +19,15 @@ import (
 // countingCluster counts the collections of reports that are in progress.
 type countingCluster struct {
 	fakeCluster
-	collectionCount atomic.Int32
+	collectionCount, startedCount atomic.Int32
+	delay                         time.Duration
 }
 
 func (c *countingCluster) CollectReports(ctx context.Context) nodeReports {
 	c.collectionCount.Add(1)
+	c.startedCount.Add(1)
 	defer c.collectionCount.Add(-1)
-	time.Sleep(10 * time.Millisecond)
+	time.Sleep(c.delay)
 	return c.fakeCluster.CollectReports(ctx)
 }
 
@@ -35,7 +37,7 @@ func TestBudgetBoundsConcurrentCollectionsOfReports(t *testing.T) {
 	for budgetBytes, expectedCount := range map[int64]int32{1 << 10: 1, 32 << 20: requestCount} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, 3)
-			slow := &countingCluster{fakeCluster: fakeCluster{f.metadata, f.data, 2}}
+			slow := &countingCluster{fakeCluster: fakeCluster{f.metadata, f.data, 2}, delay: 10 * time.Millisecond}
 			coordinator := New(Config{
 				Cluster: slow, Transport: connectedTransport{f.transports[2]}, LocalData: &fakeServer{data: f.data, node: 2},
 				Budget: memory.NewBudget("requests", budgetBytes), Logger: slog.New(slog.DiscardHandler),
@@ -58,4 +60,37 @@ func TestBudgetBoundsConcurrentCollectionsOfReports(t *testing.T) {
 			require.Equal(t, expectedCount, slow.collectionCount.Load())
 		})
 	}
+}
+
+func TestWaitingStatusRequestsShareTheNextCollection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, delay = 150, 500 * time.Millisecond
+		f := newFixture(t, 3)
+		slow := &countingCluster{fakeCluster: fakeCluster{f.metadata, f.data, 2}, delay: delay}
+		coordinator := New(Config{
+			Cluster: slow, Transport: connectedTransport{f.transports[2]}, LocalData: &fakeServer{data: f.data, node: 2},
+			Budget: memory.NewBudget("requests", 1<<10), Logger: slog.New(slog.DiscardHandler),
+		})
+		defer coordinator.Close()
+		var requests sync.WaitGroup
+		for i := range requestCount {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			requests.Go(func() {
+				start, isLinearizable := time.Now(), i%3 == 2
+				response, err := coordinator.Status(ctx, &lagboundv1.StatusRequest{Linearizable: isLinearizable})
+				assert.NoError(t, err)
+				assert.Len(t, response.GetShards(), 3)
+				assert.Equal(t, isLinearizable, response.GetLinearizable())
+				assert.GreaterOrEqual(t, time.Since(start), delay, "the collection must begin after the request")
+			})
+			time.Sleep(time.Millisecond) // The clock is simulated.
+			if i == 1 {
+				cancel() // This request runs the next collection, which the others still need.
+			}
+		}
+		requests.Wait()
+		require.EqualValues(t, 3, slow.startedCount.Load())
+	})
 }

@@ -45,20 +45,24 @@ func (c *Coordinator) refreshState(ctx context.Context) (*metadata.State, error)
 }
 
 // Status reports the nodes, shards and schema. Unless it is linearizable, it needs no other node.
+// Concurrent calls may share a response, which the caller must not modify.
 func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequest) (*lagboundv1.StatusResponse, error) {
 	if _, err := c.getTable(); err != nil {
 		return nil, err
 	}
+	calls := &c.statusCalls
 	if message.GetLinearizable() {
+		calls = &c.linearizableStatusCalls
 		if _, err := c.refreshState(ctx); err != nil {
 			return nil, err
 		}
 	}
-	release, err := c.reportLimiter.reserveMemory(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
+	return calls.waitForResult(ctx, c.reportLimiter, func(ctx context.Context) *lagboundv1.StatusResponse {
+		return c.collectStatus(ctx, message)
+	})
+}
+
+func (c *Coordinator) collectStatus(ctx context.Context, message *lagboundv1.StatusRequest) *lagboundv1.StatusResponse {
 	reports, table := c.collectReports(ctx)
 	response := &lagboundv1.StatusResponse{
 		Schema: describeSchema(table.State.Schema), LagBoundMs: uint64(table.State.LagBound.Milliseconds()),
@@ -94,7 +98,7 @@ func (c *Coordinator) Status(ctx context.Context, message *lagboundv1.StatusRequ
 	addRecordTotal(response, lacksMajority)
 	addIndexLag(response)
 	addSearchRecall(response)
-	return response, nil
+	return response
 }
 
 func describeSchema(schema *record.Schema) *lagboundv1.Schema {
