@@ -50,6 +50,9 @@ func (c *Coordinator) readChangesSince(
 	if err != nil {
 		return nil, err
 	}
+	if err := inflight.ChargeRequest(ctx, changePositionBytes*int64(len(table.Shards))); err != nil {
+		return nil, err
+	}
 	parsed, err := request.ParseChanges(table.State.ClusterID, message, placement.MaxShardCount)
 	if err != nil {
 		return nil, err
@@ -175,7 +178,10 @@ func (r *changeReader) readShards(ctx context.Context, table *routing.Table) err
 			}
 			minCount := count - len(pages)
 			maxCount := min(minCount+extraCount, len(positions)-start-len(pages))
-			newPages, newFailures := r.probeShards(ctx, table, order[start+len(pages):][:maxCount], minCount)
+			newPages, newFailures, err := r.probeShards(ctx, table, order[start+len(pages):][:maxCount], minCount)
+			if err != nil {
+				return err
+			}
 			pages, failures = append(pages, newPages...), append(failures, newFailures...)
 		}
 		hasChanges := make([]bool, count)

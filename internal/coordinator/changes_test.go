@@ -116,7 +116,7 @@ func TestConsumersWithoutChangesHoldNoPageMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3)
 		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
-			assert.Zero(t, f.budget.Used())
+			assert.EqualValues(t, 3*changeProbeBytes, f.budget.Used(), "only the probes have a reservation")
 			return false
 		})
 		_, err := f.ReadChanges(t.Context(), request)
@@ -158,9 +158,12 @@ func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 3)
-		request := f.openFeed(func(context.Context, *peerpb.ScanChangesRequest) bool {
+		request := f.openFeed(func(_ context.Context, request *peerpb.ScanChangesRequest) bool {
 			time.Sleep(5 * time.Millisecond)
-			assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
+			// The probes, which precede all pages, have reservations of their own.
+			if request.AfterSequence != nil {
+				assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
+			}
 			return false
 		})
 		f.changeLog.lastSequence.Add(1)
