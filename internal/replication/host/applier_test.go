@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/membership"
+	"github.com/lagbound/lagbound/internal/replication/replica"
 )
 
 // blockingMachine counts its batches of commands, and applies none until unblocked is closed.
@@ -95,4 +96,37 @@ func TestAppliersOfManyGroupsShareFewGoroutines(t *testing.T) {
 	unblock()
 	proposals.Wait()
 	require.EqualValues(t, groupCount, machine.batchCount.Load())
+}
+
+// slowRemovalMachine counts its calls of Destroy, which wait until unblocked is closed.
+type slowRemovalMachine struct {
+	*listMachine
+	destroyCount *atomic.Int64
+	unblocked    chan struct{}
+}
+
+func (m slowRemovalMachine) Destroy() error {
+	m.destroyCount.Add(1)
+	<-m.unblocked
+	return nil
+}
+
+func TestSlowRemovalsHoldNoApplierSlots(t *testing.T) {
+	const firstGroup, groupCount = testGroup + 1, applierSlotCount + 1
+	c := startCluster(t, 1)
+	p, state := c.getProcess(1), membership.NewInitialState([]nodeID{1})
+	machine := slowRemovalMachine{destroyCount: new(atomic.Int64), unblocked: make(chan struct{})}
+	defer close(machine.unblocked)
+	for i := range membership.GroupID(groupCount) {
+		machine.listMachine = p.addMachine(firstGroup+i, machineData{State: state})
+		group, err := p.host.StartGroup(firstGroup+i, machine, state)
+		require.NoError(t, err)
+		group.step(replica.Stop{})
+		group.isRemoved.Store(true)
+		group.mutex.Lock()
+		group.applier.wake()
+		group.mutex.Unlock()
+	}
+	c.waitUntil("every removal has begun", func() bool { return machine.destroyCount.Load() == groupCount })
+	c.write("value")
 }
