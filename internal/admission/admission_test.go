@@ -298,6 +298,26 @@ func TestSlowReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 	}
 }
 
+// The replica's report overestimates its rate. Outside an overload it limits no write, and loses no time once the load falls.
+func TestSlowReplicaCatchesUpAsSoonAsTheLoadAllows(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for _, rate := range []float64{25_000, 12_500} {
+		s := newSimulation(100_000, 100_000, 100_000)
+		s.pause(300_000, 6*time.Second)
+		s.replicas[2].rate = rate
+		s.offer(300_000, computeCatchUpTime(0), false)
+		s.offer(100_000, maxSaturationHold, false)
+		s.foregroundRefusalCount = 0
+		require.InDelta(t, 100_000, s.offer(100_000, 20*time.Second, false), 1000)
+
+		const lowRate = 10_000
+		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
+		s.offer(lowRate, time.Duration(getBacklog()/(rate-lowRate)*float64(time.Second))+testLagBound, false)
+		require.Less(t, s.getLag(s.replicas[2]), time.Second)
+		require.Zero(t, s.foregroundRefusalCount)
+	}
+}
+
 func TestStalledReplicaLimitsNothing(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 100_000)
 	s.replicas[2].rate = 0

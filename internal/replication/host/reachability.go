@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/lagbound/lagbound/internal/replication/replica"
 	"github.com/lagbound/lagbound/internal/replication/slowness"
 )
@@ -20,9 +22,10 @@ func (p *peer) checkCalls(inbound *inboundStream) {
 		return
 	}
 	config := &p.host.config
-	// Responses to a node whose own link is congested are late from every peer.
-	if p.host.GetSlowCause() != slowness.Network &&
-		config.Transport.ProbeIfSilent(p.node, replica.HeartbeatTicks*config.TickInterval) {
+	interval := replica.HeartbeatTicks * config.TickInterval
+	// Responses to a node whose own link is congested are late from every peer. Its verdict may name an earlier cause.
+	isCongested := p.host.GetSlowCause() == slowness.Network || time.Duration(p.host.slowness.roundTrip.Load()) > interval
+	if !isCongested && config.Transport.ProbeIfSilent(p.node, interval) {
 		p.silentCount.Add(1)
 	} else {
 		p.silentCount.Store(0)

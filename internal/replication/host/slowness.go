@@ -35,8 +35,8 @@ type slownessMonitor struct {
 	longestSyncTicks atomic.Int64
 	// silentNodes holds replica.Environment.SilentNodes.
 	silentNodes atomic.Value
-	// contentionDelay is in nanoseconds.
-	contentionDelay atomic.Int64
+	// contentionDelay, and roundTrip to the median peer, are in nanoseconds.
+	contentionDelay, roundTrip atomic.Int64
 	// fasterPeers holds replica.Environment.FasterPeers.
 	fasterPeers atomic.Value
 	// logBytes is the size of the entries that were appended since probedAt.
@@ -135,6 +135,7 @@ func (h *Host) updateSlowness() {
 	defer monitor.mutex.Unlock()
 	now := h.readClock()
 	monitor.detector.Update(now, delays, monitor.logBytes.Swap(0), members)
+	monitor.roundTrip.Store(int64(monitor.detector.GetDelays().RoundTrip))
 	monitor.fasterPeers.Store(monitor.detector.ListFasterPeers(now))
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))
 	monitor.silentNodes.Store(monitor.detector.ListSilentPeers(now, members))

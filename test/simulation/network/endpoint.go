@@ -120,6 +120,12 @@ func (e *endpoint) writeToClosedPeer(data []byte) (int, error) {
 
 func (e *endpoint) receive(next segment) {
 	next.arrival = time.Now().Add(e.host.network.drawLatency())
+	for _, link := range e.peer.host.slowLinks {
+		next.arrival = link.carry(&link.outboundIdleAt, next.arrival, len(next.data))
+	}
+	for _, link := range e.host.slowLinks {
+		next.arrival = link.carry(&link.inboundIdleAt, next.arrival, len(next.data))
+	}
 	e.inbound, e.inboundBytes = append(e.inbound, next), e.inboundBytes+len(next.data)
 	if len(e.inbound) == 1 {
 		e.readable.notify()

@@ -36,6 +36,7 @@ type Host struct {
 	endpoints []*endpoint
 	// blockCounts holds, by destination, the calls of Block that are in effect.
 	blockCounts map[netip.Addr]int
+	slowLinks   []*slowLink
 }
 
 // AddHost returns a host with the next loopback address.

@@ -15,6 +15,8 @@ type delayState struct {
 	// Until starvationEnd, a goroutine stops at a mutex with starvationProbability.
 	starvationEnd         time.Time
 	starvationProbability float64
+	// syncDelay is added to each sync.
+	syncDelay time.Duration
 }
 
 // slowStep delays every occurrence of one event, such as each batch of an applier.

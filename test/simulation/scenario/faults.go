@@ -28,6 +28,7 @@ var faultCatalog = []fault{
 	{"pause-the-others", applyToOthers(pauseNode)},
 	{"slow-step", slowStep},
 	{"slow-step-of-several", applyToSeveral(slowStep)},
+	{"slow-machine", slowMachine},
 	{"starved-goroutines", starveGoroutines},
 	{"clock-jump", jumpClock},
 	{"isolation", isolateNode},

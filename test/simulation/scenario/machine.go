@@ -167,7 +167,7 @@ func (m *machine) interceptDiskOperation(operation disk.Operation, name string) 
 	switch {
 	case operation == disk.Sync:
 		m.reportEvent("sync in " + findPart(name))
-		time.Sleep(drawExponential(m.cluster.syncLatency))
+		time.Sleep(drawExponential(m.cluster.syncLatency) + m.syncDelay)
 	case isChosen(0.02):
 		time.Sleep(drawExponential(m.cluster.syncLatency / 4))
 	}

@@ -40,6 +40,7 @@ type cluster struct {
 	machines                 []*machine
 	faults                   faultState
 	startCount               int
+	measuredWriteCount       int
 	thresholdLimits          map[[2]int64]int64
 	// corruptMachine is the machine with a flipped bit, if any.
 	corruptMachine *machine
