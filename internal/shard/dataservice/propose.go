@@ -57,15 +57,34 @@ func (s *Service) waitForWrite(
 	ctx context.Context, write *statemachine.Write, proposal *shard.Proposal,
 ) (statemachine.Result, *peerpb.Refusal) {
 	result, refusal := s.waitForResult(ctx, write.GetRange(), proposal)
-	if refusal == nil {
+	switch code := refusal.GetError().GetCode(); {
+	case refusal == nil:
 		result.DeferRemaining(statemachine.CountOperations(write))
-	} else if refusal.GetError().GetCode() == apierror.CapacityExceeded && write.HasIdempotencyKey() {
+	case !write.HasIdempotencyKey():
+	case code == apierror.CapacityExceeded:
 		return s.readSavedResults(ctx, write, refusal)
+	case code == apierror.Overloaded && s.isRepeat(write):
+		result, refusal = s.readSavedResults(ctx, write, refusal)
+		result.KeepSuccessesAfterRefusals()
 	}
 	return result, refusal
 }
 
-// readSavedResults answers the repeat of an applied write without the log, which a shard may have no space for.
+// isRepeat reports whether this node has a saved result for write. It spares most refused writes a barrier.
+func (s *Service) isRepeat(write *statemachine.Write) (hasSavedResult bool) {
+	replica, moved := s.findReplica(write.GetRange())
+	if moved != nil {
+		return false
+	}
+	state := replica.GetState()
+	err := s.config.Store.WithView(func(view *store.View) (err error) {
+		_, hasSavedResult, err = write.ReadSavedResults(view, state, nil)
+		return err
+	})
+	return err == nil && hasSavedResult
+}
+
+// readSavedResults answers the repeat of an applied write without the log, which a shard may have no space or time for.
 // It returns refusal if no operation has been applied.
 func (s *Service) readSavedResults(
 	ctx context.Context, write *statemachine.Write, refusal *peerpb.Refusal,

@@ -36,19 +36,21 @@ func newPutCommand(t *testing.T) *statemachine.Write {
 	return machinetest.NewWrite(t, "", machinetest.NewOperation(record.Put, "a"))
 }
 
+func (f *splitFixture) putWithIdempotencyKey(ids ...string) *peerpb.ShardWriteResult {
+	message := &peerpb.ShardWrite{IdempotencyKey: make([]byte, record.KeySize)}
+	for _, id := range ids {
+		message.Operations = new(machinetest.NewOperation(record.Put, id)).Append(message.Operations)
+	}
+	response, err := f.service.Write(f.t.Context(), &peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{message}})
+	require.NoError(f.t, err)
+	return response.Results[0]
+}
+
 // R537
 func TestFullShardAnswersARepeatWithItsSavedResults(t *testing.T) {
 	const unlimited = 1 << 30
 	f := startWritableFixture(t)
-	write := func(ids ...string) *peerpb.ShardWriteResult {
-		message := &peerpb.ShardWrite{IdempotencyKey: make([]byte, record.KeySize)}
-		for _, id := range ids {
-			message.Operations = new(machinetest.NewOperation(record.Put, id)).Append(message.Operations)
-		}
-		response, err := f.service.Write(t.Context(), &peerpb.WriteRequest{Writes: []*peerpb.ShardWrite{message}})
-		require.NoError(t, err)
-		return response.Results[0]
-	}
+	write := f.putWithIdempotencyKey
 	first := write("a")
 	require.Positive(t, first.Versions[0])
 	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{Serving: true, Window: unlimited}}})
@@ -57,6 +59,21 @@ func TestFullShardAnswersARepeatWithItsSavedResults(t *testing.T) {
 	require.Equal(t, []uint64{first.Versions[0], 0}, repeated.Versions)
 	require.Len(t, repeated.Errors, 1)
 	require.Equal(t, apierror.CapacityExceeded, repeated.Errors[0].Error.Code)
+}
+
+func TestOverloadedShardAnswersARepeatWithItsSavedResults(t *testing.T) {
+	f := startWritableFixture(t)
+	first := f.putWithIdempotencyKey("a", "c")
+	require.Empty(t, first.Errors)
+	f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{
+		{Serving: true, DiskWindow: 1 << 30, Memory: capacity.UnlimitedShard},
+	}})
+	require.Equal(t, apierror.Overloaded, f.putWithIdempotencyKey("b").GetRefusal().GetError().GetCode())
+	repeated := f.putWithIdempotencyKey("b", "a", "c", "d")
+	require.Equal(t, []uint64{0, first.Versions[0], first.Versions[1], 0}, repeated.Versions)
+	require.Len(t, repeated.Errors, 2)
+	require.Equal(t, apierror.Unavailable, repeated.Errors[0].Error.Code)
+	require.Equal(t, apierror.Overloaded, repeated.Errors[1].Error.Code)
 }
 
 // completeUpgrade applies the first write of version 4, which skips versions because the fixture's records are older.

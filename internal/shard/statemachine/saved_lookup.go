@@ -31,3 +31,16 @@ func (w *Write) ReadSavedResults(
 	}
 	return result, hasSavedResult, nil
 }
+
+var errRefusedBeforeSuccess = apierror.New(apierror.Unavailable,
+	"not applied, because the shard is overloaded; other operations of the request were applied earlier")
+
+// KeepSuccessesAfterRefusals gives another code to the Overloaded operations before the last success. A coordinator takes
+// that code for the end of a log entry, and would discard the later results.
+func (r *Result) KeepSuccessesAfterRefusals() {
+	for i := range r.Errors {
+		if laterCount := len(r.Versions) - r.Errors[i].Index; laterCount > len(r.Errors)-i {
+			r.Errors[i].Error = errRefusedBeforeSuccess
+		}
+	}
+}
