@@ -139,6 +139,7 @@ func (g *Group) getEnvironment() replica.Environment {
 		FasterPeers:          h.getFasterPeers(),
 		IsUnreachable:        h.isUnreachable(),
 		IsSlow:               h.GetSlowCause() != slowness.NotSlow || lacksDiskSpace,
+		HasStalled:           h.slowness.hasStalled.Load(),
 		LacksDiskSpace:       lacksDiskSpace,
 		IsDiskCritical:       isDiskCritical,
 		LongestSyncTicks:     h.slowness.longestSyncTicks.Load(),

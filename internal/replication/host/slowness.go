@@ -33,6 +33,7 @@ type slownessMonitor struct {
 	// cause holds a slowness.Cause.
 	cause            atomic.Value
 	longestSyncTicks atomic.Int64
+	hasStalled       atomic.Bool
 	// silentNodes holds replica.Environment.SilentNodes.
 	silentNodes atomic.Value
 	// contentionDelay, and roundTrip to the median peer, are in nanoseconds.
@@ -135,6 +136,7 @@ func (h *Host) updateSlowness() {
 	defer monitor.mutex.Unlock()
 	now := h.readClock()
 	monitor.detector.Update(now, delays, monitor.logBytes.Swap(0), members)
+	monitor.hasStalled.Store(monitor.detector.HasStalled())
 	monitor.roundTrip.Store(int64(monitor.detector.GetDelays().RoundTrip))
 	monitor.fasterPeers.Store(monitor.detector.ListFasterPeers(now))
 	monitor.longestSyncTicks.Store(int64(monitor.detector.GetLongestSync(now) / h.config.TickInterval))

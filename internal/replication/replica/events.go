@@ -30,6 +30,8 @@ type Environment struct {
 	SilentNodes []transport.NodeID
 	// IsSlow means that the node is much slower than its peers, or has no disk space for entries.
 	IsSlow bool
+	// HasStalled means that the node is slow if its latest stall recurs. It gets no leadership back meanwhile.
+	HasStalled bool
 	// FasterPeers lists the peers than which the node is much slower, the fastest first.
 	FasterPeers []slowness.FasterPeer
 	// LacksDiskSpace means that the replica accepts only the entries that a new leader must commit

@@ -24,6 +24,8 @@ func TestLeadershipAvoidsSlowNodes(t *testing.T) {
 		"slow leader":                {true, slow, 0, membership.Target{PreferredLeader: 1}, []transport.NodeID{3}},
 		"no better voter":            {true, slow, FlagApplyBehind, membership.Target{}, nil},
 		"slow preferred leader":      {false, slow, slow, membership.Target{PreferredLeader: 2}, nil},
+		"stalled preferred leader":   {false, FlagStalled, 0, membership.Target{PreferredLeader: 2}, nil},
+		"stalled successor":          {true, FlagStalled, slow, membership.Target{}, []transport.NodeID{2}},
 		"recovered preferred leader": {false, 0, 0, membership.Target{PreferredLeader: 2}, []transport.NodeID{2}},
 		"only slow voters may remain": {
 			false, slow, slow, membership.Target{Nodes: []transport.NodeID{2, 3}, PreferredLeader: 2}, []transport.NodeID{2},

@@ -120,7 +120,10 @@ func (r *Replica) newPlanner() membership.Planner {
 		if hasUsedID || slices.Contains(r.leadership.replacedIDs, member.ReplicaID) {
 			target.Retired = append(slices.Clip(target.Retired), member.Node)
 		}
-		if member.Node == target.PreferredLeader && r.getFollower(member.ReplicaID).flags.Has(FlagMissesVoter) && !r.missesVoter() {
+		if member.Node != target.PreferredLeader {
+			continue
+		}
+		if flags := r.getFollower(member.ReplicaID).flags; flags.Has(FlagStalled) || flags.Has(FlagMissesVoter) && !r.missesVoter() {
 			target.PreferredLeader = 0
 		}
 	}

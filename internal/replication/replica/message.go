@@ -54,6 +54,8 @@ const (
 	FlagMissesVoter
 	// FlagQuorumReads means that the sender leads, and that the group uses quorum reads for the rest of the term.
 	FlagQuorumReads
+	// FlagStalled means Environment.HasStalled.
+	FlagStalled
 )
 
 // Has reports whether flag is set.

@@ -75,6 +75,9 @@ func (r *Replica) getFlags() (flags Flags) {
 	if r.missesVoter() {
 		flags |= FlagMissesVoter
 	}
+	if r.environment.HasStalled {
+		flags |= FlagStalled
+	}
 	if r.applying.isBehind {
 		flags |= FlagApplyBehind
 	} else if r.isSlow() {

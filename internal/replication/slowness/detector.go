@@ -212,6 +212,9 @@ func (d *Detector) GetCause() Cause {
 	return NotSlow
 }
 
+// HasStalled reports whether only the number of slow samples keeps the machine from being slow, as after one long stall.
+func (d *Detector) HasStalled() bool { return d.machine.score >= slowScore }
+
 // GetRetained returns the zero value if a restart may forget the verdict.
 func (d *Detector) GetRetained() Retained {
 	v := &d.overall
