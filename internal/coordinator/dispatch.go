@@ -208,12 +208,18 @@ func (d *dispatcher) sendBatches(ctx context.Context, batches []shardBatch, curr
 		remaining = append(remaining, batch.operations...)
 		hasRetry, mustWait = true, mustWait || !routeChanged
 	}
+	var unsent []*operation
 	for _, batch := range postponed {
 		if callError != nil && !hasRetry {
 			batch.fail(routing.NewShardError(batch.shard.ID, routing.AddIsolationCause(ctx, callError)))
 		} else {
-			remaining = append(remaining, batch.operations...)
+			unsent = append(unsent, batch.operations...)
 		}
+	}
+	if hasRetry && callError == nil {
+		d.dispatch(ctx, unsent, current) // A shard that refuses would otherwise fill every call.
+	} else {
+		remaining = append(remaining, unsent...)
 	}
 	if len(remaining) == 0 {
 		return

@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -14,6 +17,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/purge"
 	"github.com/lagbound/lagbound/internal/coordinator/request"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 func (f *fixture) startPurge(belowPrice int64) string {
@@ -150,6 +154,47 @@ func TestWaitingUpdatesBlockNoPurge(t *testing.T) {
 		canceled, err := f.CancelUpdate(t.Context(), &lagboundv1.CancelUpdateRequest{UpdateId: "1"})
 		require.NoError(t, err, "the job that finished last is kept, although its ID is the lowest")
 		require.Equal(t, lagboundv1.PurgeState_PURGE_STATE_CANCELED, canceled.State)
+	})
+}
+
+func TestUnavailableShardDelaysNoJobInTheOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		listEndedJobs := func() (idsByShard [][]uint64) {
+			time.Sleep(5 * time.Second)
+			f.change(func(data *fakeData) {
+				for _, shard := range data.shards {
+					idsByShard = append(idsByShard, slices.Sorted(maps.Keys(shard.purges)))
+				}
+			})
+			return idsByShard
+		}
+		f.change(func(data *fakeData) {
+			data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
+				if shard == data.shards[0] {
+					return apierror.New(apierror.Unavailable, "no majority")
+				}
+				return nil
+			}
+			data.afterCall = func(call fakeCall) error {
+				if step, isStep := call.message.(*peerpb.StepPurgeRequest); isStep && step.PurgeId == 2 {
+					assert.True(t, data.findShard(step.Range.First).purges[1].done, "an update has overtaken its predecessor")
+				}
+				return nil
+			}
+		})
+		for price := range int64(2) {
+			update := &lagboundv1.CreateUpdateRequest{Filter: newPriceFilter(10), Fields: newPut("", price).Fields}
+			_, err := f.CreateUpdate(t.Context(), update)
+			require.NoError(t, err)
+		}
+		f.startPurge(10)
+		f.startPurge(20)
+		all := []uint64{1, 2, 3, 4}
+		require.Equal(t, [][]uint64{nil, all, all}, listEndedJobs())
+		f.change(func(data *fakeData) { data.refuse = nil })
+		require.Equal(t, [][]uint64{all, all, all}, listEndedJobs())
 	})
 }
 

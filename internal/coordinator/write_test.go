@@ -219,6 +219,42 @@ func TestLimitedCallOmitsTheShardsWhoseRecordsDoNotFit(t *testing.T) {
 	})
 }
 
+func TestUnavailableShardDelaysNoOtherInALimitedCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		var puts []*lagboundv1.Operation
+		for i := range 30 {
+			puts = append(puts, newPut(strconv.Itoa(i), 1))
+			puts[i].Payload = strconv.Quote(strings.Repeat("x", smallChunkBytes))
+		}
+		limitCalls := func() { f.callSize.current.Store(&timedLimit{smallChunkBytes, time.Now()}) }
+		start, expectedCount := time.Now(), 0
+		f.change(func(data *fakeData) {
+			for _, shard := range data.shards {
+				shard.electLeader(3)
+			}
+			data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
+				if shard == data.shards[0] {
+					return apierror.New(apierror.Unavailable, "no majority")
+				}
+				return nil
+			}
+			data.beforeCall = func(fakeCall) { limitCalls() }
+			data.afterCall = func(fakeCall) error {
+				if time.Since(start) < retryTimeout/2 {
+					expectedCount = len(data.rows)
+				}
+				return nil
+			}
+		})
+		limitCalls()
+		appliedCodes := slices.DeleteFunc(listCodes(f.writeBatch("key", puts...)), func(code apierror.Code) bool { return code != noError })
+		require.NotEmpty(t, appliedCodes)
+		require.Len(t, appliedCodes, expectedCount)
+	})
+}
+
 func TestInvalidOperationFailsOnlyItsID(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

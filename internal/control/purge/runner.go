@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func (m *Manager) superviseJobs(ctx context.Context) {
 			}
 		}
 		for phase, job := range active {
-			if runs[phase] == nil && !awaitsEarlierUpdate(state, &job) {
+			if runs[phase] == nil {
 				runs[phase] = m.startJob(ctx, state, job)
 			}
 		}
@@ -78,6 +79,26 @@ type progress struct {
 	responses map[uint64]*peerpb.StepPurgeResponse
 	// shortages has the error of each shard whose last step lacked memory or disk space.
 	shortages map[uint64]string
+	// endedRanges has the ranges in which the job has ended, in key order.
+	endedRanges []record.Range
+}
+
+// findEndedRange returns the number of endedRanges that start at or before hash. It requires mutex.
+func (p *progress) findEndedRange(hash uint64) int {
+	return sort.Search(len(p.endedRanges), func(i int) bool { return p.endedRanges[i].First > hash })
+}
+
+func (p *progress) recordEnd(keyRange record.Range) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.endedRanges = slices.Insert(p.endedRanges, p.findEndedRange(keyRange.First), keyRange)
+}
+
+func (p *progress) hasEnded(keyRange record.Range) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	count := p.findEndedRange(keyRange.First)
+	return count > 0 && p.endedRanges[count-1].Covers(keyRange)
 }
 
 // recordRefusal takes the refusal of a step, which may be nil. Other errors than a shortage do not show that it has ended.
@@ -124,7 +145,7 @@ func (m *Manager) runJob(ctx context.Context, state *metadata.State, job metadat
 	reportContext, stopReports := context.WithCancel(ctx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { m.recordProgress(reportContext, job, counts) })
-	err := m.stepShards(ctx, job, listEarlierActiveIDs(state, job.ID), counts)
+	err := m.stepShards(ctx, state, job, counts)
 	stopReports()
 	reporter.Wait()
 	if err != nil {
@@ -151,7 +172,8 @@ func listEarlierActiveIDs(state *metadata.State, id uint64) (ids []uint64) {
 	return ids
 }
 
-func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, earlierActiveIDs []uint64, counts *progress) error {
+func (m *Manager) stepShards(ctx context.Context, state *metadata.State, job metadata.Purge, counts *progress) error {
+	earlierActiveIDs, predecessorIDs := listEarlierActiveIDs(state, job.ID), listPredecessorIDs(state, &job)
 	step := func(ctx context.Context, client peerpb.DataClient, keyRange record.Range) (bool, *peerpb.Refusal, error) {
 		start := time.Now()
 		response, err := client.StepPurge(ctx, &peerpb.StepPurgeRequest{
@@ -168,13 +190,17 @@ func (m *Manager) stepShards(ctx context.Context, job metadata.Purge, earlierAct
 		if err != nil || response.Refusal != nil {
 			return false, response.GetRefusal(), err
 		}
-		if !response.Done {
+		if response.Done {
+			counts.recordEnd(keyRange)
+		} else {
 			concurrent.Sleep(ctx, minStepInterval-time.Since(start))
 		}
 		return response.Done, nil, nil
 	}
 	weight := computeStepWeight(len(job.Filter)+len(job.Patch), len(m.cluster.GetState().Nodes))
-	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: weight}
+	limit := routing.StepLimit{Semaphore: m.stepFilterBytes, Weight: weight, MustWait: func(keyRange record.Range) bool {
+		return slices.ContainsFunc(predecessorIDs, func(id uint64) bool { return !m.hasJobEnded(id, keyRange) })
+	}}
 	return m.router.StepShardsWithin(ctx, limit, record.FullRange, step, func(cause *apierror.Error) bool {
 		return cause.Code != apierror.InvalidArgument
 	})

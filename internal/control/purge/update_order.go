@@ -1,8 +1,6 @@
 package purge
 
 import (
-	"slices"
-
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
@@ -39,18 +37,35 @@ func (a updateAccess) affects(other updateAccess) bool {
 	return false
 }
 
-// awaitsEarlierUpdate reports whether job is an update whose result depends on its order with an earlier, active one.
-// A purge never waits, because an update may need the space that it frees.
-func awaitsEarlierUpdate(state *metadata.State, job *metadata.Purge) bool {
+// listPredecessorIDs returns the earlier, active updates whose order with job decides its result. A record is in one shard,
+// so job waits for them only shard by shard. A purge never waits, because an update may need the space that it frees.
+func listPredecessorIDs(state *metadata.State, job *metadata.Purge) (ids []uint64) {
 	if !job.IsUpdate || job.State != metadata.PurgeRunning {
-		return false
+		return nil
 	}
 	access := decodeAccess(job)
-	return slices.ContainsFunc(state.Purges, func(earlier metadata.Purge) bool {
+	for _, earlier := range state.Purges {
 		if earlier.ID >= job.ID || !earlier.IsUpdate || !isActive(&earlier) {
-			return false
+			continue
 		}
-		earlierAccess := decodeAccess(&earlier)
-		return earlierAccess.affects(access) || access.affects(earlierAccess)
-	})
+		if earlierAccess := decodeAccess(&earlier); earlierAccess.affects(access) || access.affects(earlierAccess) {
+			ids = append(ids, earlier.ID)
+		}
+	}
+	return ids
+}
+
+// hasJobEnded reports whether this node knows that the job id changes no further record in keyRange.
+func (m *Manager) hasJobEnded(id uint64, keyRange record.Range) bool {
+	if job := m.cluster.GetState().FindPurge(id); job == nil || !isActive(job) {
+		return true
+	}
+	m.obstacles.mutex.Lock()
+	defer m.obstacles.mutex.Unlock()
+	for counts, job := range m.obstacles.runs {
+		if job.ID == id && counts.hasEnded(keyRange) {
+			return true
+		}
+	}
+	return false
 }

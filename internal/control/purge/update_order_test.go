@@ -32,7 +32,7 @@ func TestUpdateWaitsOnlyIfItsOrderMatters(t *testing.T) {
 	} {
 		state := &metadata.State{Purges: []metadata.Purge{newUpdate(1, 2, 7), test.later}}
 		state.Purges[0].ID, state.Purges[1].ID = 1, 2
-		require.Equal(t, test.waits, awaitsEarlierUpdate(state, &state.Purges[1]), name)
-		require.False(t, awaitsEarlierUpdate(state, &state.Purges[0]), name)
+		require.Equal(t, test.waits, len(listPredecessorIDs(state, &state.Purges[1])) > 0, name)
+		require.Empty(t, listPredecessorIDs(state, &state.Purges[0]), name)
 	}
 }

@@ -54,6 +54,8 @@ type nodeHealth struct {
 	// refreshInterval and lastRefresh belong to the goroutine that has set reportPending.
 	refreshInterval time.Duration
 	lastRefresh     time.Time
+	// commitMillis is peerpb.NodeReport.CommitDurationMs.
+	commitMillis atomic.Uint64
 	// stepPending is set during the one step that stepShardIfResponsive allows.
 	stepPending atomic.Bool
 	latencyRecord

@@ -24,7 +24,10 @@ const (
 	// watched for a new leader. No election ends sooner.
 	leaderCheckDelay    = 200 * time.Millisecond
 	leaderCheckInterval = 25 * time.Millisecond
-	leaderCallTimeout   = 5 * time.Second
+	// A call ends after leaderCallTimeout, or after commitsPerCall times the leader's latest commit if that is longer,
+	// up to maxLeaderCallTimeout. A write may wait for the entries before its own.
+	leaderCallTimeout, maxLeaderCallTimeout = 5 * time.Second, 20 * time.Second
+	commitsPerCall                          = 4
 	// leaderIdleInterval without a reply makes a leader's liveness doubtful.
 	leaderIdleInterval = 250 * time.Millisecond
 	// formerLeaderTimeout is how long a call that cannot be repeated outlasts its node's leadership.
@@ -143,12 +146,13 @@ func (r *Router) probeLeader(ctx context.Context, node transport.NodeID, isRelay
 // waitForOtherRoute asks for reports only while the leader is silent. In an overload every call is slow,
 // so each node would otherwise poll all others. See journal/many-processes.md.
 func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelayed bool) {
-	for deadline := time.Now().Add(leaderCallTimeout); time.Now().Before(deadline); {
+	health := r.getHealth(call.Shards[0].Leader)
+	for start := time.Now(); time.Since(start) < health.getCallTimeout(); {
 		table, changedCount := r.GetTable(), 0
 		for _, called := range call.Shards {
 			if shard := table.FindShard(called.Range.First); shard.Leader != called.Leader && shard.Term > called.Term {
 				changedCount++
-			} else if r.getHealth(called.Leader).getSilence() >= leaderCheckDelay {
+			} else if health.getSilence() >= leaderCheckDelay {
 				r.RefreshShard(shard)
 			}
 		}
@@ -157,6 +161,15 @@ func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelay
 			return
 		}
 	}
+}
+
+// getCallTimeout does not grow while the node commits nothing, or does not answer.
+func (h *nodeHealth) getCallTimeout() time.Duration {
+	if h.failedProbe.Load() {
+		return leaderCallTimeout
+	}
+	commitDuration := time.Duration(min(h.commitMillis.Load(), uint64(maxLeaderCallTimeout.Milliseconds()))) * time.Millisecond
+	return min(max(commitsPerCall*commitDuration, leaderCallTimeout), maxLeaderCallTimeout)
 }
 
 // CheckRouteChanged reports whether the table has a better route than failed,

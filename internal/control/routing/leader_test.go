@@ -118,3 +118,21 @@ func TestProbesOfManySuspectsHaveABoundedRate(t *testing.T) {
 		require.Greater(t, peers.callCount.Load(), maxProbeCount/2)
 	})
 }
+
+// H113
+func TestCallWaitsLongerForALeaderWhoseCommitsAreSlow(t *testing.T) {
+	for commitMillis, expected := range map[uint64]time.Duration{0: 5 * time.Second, 3000: 12 * time.Second, 1 << 62: 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			router := newTestRouter(t, newRingState(3))
+			router.transport, router.local.server = &delayedPeers{delay: time.Millisecond}, peerpb.UnimplementedDataServer{}
+			call, start := LeaderCall{Shards: []*Shard{&router.GetTable().Shards[1]}, Repeatable: true}, time.Now()
+			router.ApplyReport(&peerpb.NodeReport{Node: uint64(call.Shards[0].Leader), CommitDurationMs: commitMillis})
+			failure := router.CallLeader(t.Context(), call, func(ctx context.Context, _ peerpb.DataClient) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			require.Equal(t, apierror.OutcomeUnknown, failure.Code)
+			require.InDelta(t, expected+leaderCheckDelay, time.Since(start), float64(leaderCheckInterval))
+		})
+	}
+}

@@ -19,7 +19,12 @@ import (
 type StepLimit struct {
 	Semaphore *semaphore.Weighted
 	Weight    int64
+	// MustWait, unless nil, holds back the steps of a shard's range while it returns true.
+	MustWait func(record.Range) bool
 }
+
+// heldStepInterval is the time between the calls of StepLimit.MustWait for a range.
+const heldStepInterval = 250 * time.Millisecond
 
 // pendingStep is the next step of a key range.
 type pendingStep struct {
@@ -98,6 +103,12 @@ func (r *Router) StepShardsWithin(
 	queue := &stepQueue{changed: make(chan struct{}, 1), ready: []pendingStep{{keyRange: keyRange}}, unfinishedCount: 1}
 	var running sync.WaitGroup
 	for next, exists := queue.takeStep(ctx); exists; next, exists = queue.takeStep(ctx) {
+		shards := r.GetTable().FindOverlapping(next.keyRange)
+		if limit.MustWait != nil && len(shards) == 1 && limit.MustWait(shards[0].Range) {
+			next.dueAt = time.Now().Add(heldStepInterval)
+			queue.delayStep(next)
+			continue
+		}
 		if limit.Semaphore.Acquire(ctx, limit.Weight) != nil {
 			break
 		}

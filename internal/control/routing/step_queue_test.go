@@ -43,7 +43,7 @@ func TestLimitedStepsNeedFewGoroutinesAndPassAFailingShard(t *testing.T) {
 		}
 		return callCounts[keyRange] >= 3, nil, nil
 	}
-	limit, shouldRetry := StepLimit{semaphore.NewWeighted(stepCount), 1}, func(*apierror.Error) bool { return true }
+	limit, shouldRetry := StepLimit{semaphore.NewWeighted(stepCount), 1, nil}, func(*apierror.Error) bool { return true }
 	require.NoError(t, router.StepShardsWithin(t.Context(), limit, record.FullRange, step, shouldRetry))
 	require.EqualValues(t, shardCount, doneCount.Load())
 	require.Less(t, maxGoroutineCount-initialCount, shardCount/8)
@@ -83,7 +83,7 @@ func TestStepsOfAnUnresponsiveLeaderTakeOneTurn(t *testing.T) {
 		return true
 	}
 	require.NoError(t,
-		router.StepShardsWithin(t.Context(), StepLimit{semaphore.NewWeighted(2), 1}, record.FullRange, step, shouldRetry))
+		router.StepShardsWithin(t.Context(), StepLimit{semaphore.NewWeighted(2), 1, nil}, record.FullRange, step, shouldRetry))
 	require.Positive(t, failureCount.Load())
 	require.EqualValues(t, 2, callCount.Load())
 }
