@@ -13,7 +13,6 @@ Model testers collected these from the documents, the journal and the code of 0.
 None was reproduced, and none loses data.
 
 - On a full disk, a large HTTP page of frequently written records may be cut off in every retry, because each record is read again while it is sent.
-- When a write call has room for one shard, a shard that keeps answering `UNAVAILABLE` stays first, and delays that leader's other shards until its retry timeout.
 - After a rollback to 0.5.0 and a second upgrade, the reserve files may hold twice the reserve until they are released.
 
 [On 60 machines](sixty-machines.md), the first seconds of several runs had latencies of up to 14 s, with 0.5.0 too. The cause was not found.

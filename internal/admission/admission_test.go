@@ -245,6 +245,7 @@ func TestMinorityDelaysNoWriteThatTheMajorityCanTake(t *testing.T) {
 
 func TestMinorityStopsLimitingWritesAfterAnOverload(t *testing.T) {
 	s := newSimulation(100_000, 100_000, 40_000)
+	s.pause(300_000, 4*time.Second)
 	s.offer(300_000, 25*time.Second, false)
 	require.Less(t, s.offer(300_000, 5*time.Second, false), 55_000.0)
 	s.offer(80_000, 5*time.Second, false)
@@ -284,7 +285,8 @@ func TestCatchUpAfterAnIndexBuildRefusesNothing(t *testing.T) {
 	require.Less(t, s.getLag(s.replicas[2]), testLagBound)
 }
 
-func TestSlowReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
+// An overload yields to a slow replica once, for what it has missed. The replica's report overestimates its rate.
+func TestSlowReplicaLimitsAnOverloadOnlyUntilItHasCaughtUp(t *testing.T) {
 	testtier.RequireIntegration(t)
 	for _, rate := range []float64{25_000, 10_000} {
 		s := newSimulation(100_000, 100_000, 100_000)
@@ -293,29 +295,52 @@ func TestSlowReplicaGainsDespiteAnOverestimatedRate(t *testing.T) {
 		s.offer(300_000, computeCatchUpTime(0), false)
 		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
 		backlog := time.Duration(getBacklog() / rate * float64(time.Second))
-		require.Greater(t, s.offer(300_000, computeCatchUpTime(backlog), false), 0.8*rate)
-		require.Less(t, getBacklog(), 200_000.0)
+		for end := s.now.Add(computeCatchUpTime(backlog)); getBacklog() >= 200_000; {
+			require.True(t, s.now.Before(end))
+			require.Greater(t, s.offer(300_000, time.Second, false), 0.8*rate)
+		}
+		s.offer(300_000, computeCatchUpTime(200_000*time.Second/time.Duration(rate)), false)
+		require.Greater(t, s.offer(300_000, time.Minute, false), 95_000.0)
 	}
 }
 
-// The replica's report overestimates its rate. Outside an overload it limits no write, and loses no time once the load falls.
+// The replica's report overestimates its rate. It refuses no write that the majority can take, and then loses no time.
 func TestSlowReplicaCatchesUpAsSoonAsTheLoadAllows(t *testing.T) {
 	testtier.RequireIntegration(t)
 	for _, rate := range []float64{25_000, 12_500} {
 		s := newSimulation(100_000, 100_000, 100_000)
-		s.pause(300_000, 6*time.Second)
+		s.pause(90_000, 6*time.Second)
 		s.replicas[2].rate = rate
-		s.offer(300_000, computeCatchUpTime(0), false)
-		s.offer(100_000, maxSaturationHold, false)
-		s.foregroundRefusalCount = 0
-		require.InDelta(t, 100_000, s.offer(100_000, 20*time.Second, false), 1000)
+		require.InDelta(t, 90_000, s.offer(90_000, 2*computeCatchUpTime(0), false), 1)
 
 		const lowRate = 10_000
-		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
-		s.offer(lowRate, time.Duration(getBacklog()/(rate-lowRate)*float64(time.Second))+testLagBound, false)
-		require.Less(t, s.getLag(s.replicas[2]), time.Second)
+		backlog := float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed
+		s.offer(lowRate, time.Duration(backlog/(rate-lowRate)*float64(time.Second))+testStep, false)
+		require.Less(t, s.getLag(s.replicas[2]), 2*testStep)
 		require.Zero(t, s.foregroundRefusalCount)
+		require.LessOrEqual(t, s.maxForegroundWait, testStep)
 	}
+}
+
+func TestReplicaWithLessThanHalfTheRateLimitsNoLastingOverload(t *testing.T) {
+	testtier.RequireIntegration(t)
+	for _, rate := range []float64{10_000, 25_000, 40_000} {
+		s := newSimulation(100_000, 100_000, rate)
+		s.offer(300_000, 30*time.Second, false)
+		require.Greater(t, s.offer(300_000, time.Minute, false), 95_000.0, "rate %v", rate)
+	}
+}
+
+func TestRebuiltReplicaCatchesUpInAnOverload(t *testing.T) {
+	testtier.RequireIntegration(t)
+	s := newSimulation(100_000, 100_000, 100_000)
+	s.replicas[2].rate = 0
+	s.offer(300_000, 3*progressInterval, false)
+	s.replicas[2].rate = 40_000
+	s.offer(300_000, computeCatchUpTime(0), false)
+	backlog := float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed
+	s.offer(300_000, computeCatchUpTime(0), false)
+	require.Less(t, float64(s.getLeaderState().AppliedWeight)-s.replicas[2].indexed, backlog)
 }
 
 func TestStalledReplicaLimitsNothing(t *testing.T) {

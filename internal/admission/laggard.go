@@ -18,8 +18,8 @@ const (
 	maxStagnantCount = 2
 	// Writes then get catchUpShare of the laggard's own rate, so that it gains whatever is offered.
 	catchUpShare = 0.85
-	// A catch-up leaves writes at least catchUpFloorShare of the majority's drain rate. A replica
-	// below that limits nothing: it could gain only if a minority blocked writes.
+	// The catch-up after a silence or a stall leaves writes at least catchUpFloorShare of the majority's drain rate, and any
+	// other floorShare. A replica below that limits nothing, and is replaced if it stays behind. See journal/lagging-replicas.md.
 	catchUpFloorShare = 0.05
 	// minBacklogDuration is the least backlog, at a laggard's own rate, with which its progress measures the replica
 	// rather than the writes.
@@ -31,6 +31,8 @@ type laggard struct {
 	node uint64
 	// wasSilent means that its catch-up may be all that makes its machine seem slow.
 	wasSilent bool
+	// hasStalled means that it is behind for an interval without progress, as in a rebuild, and not for its speed.
+	hasStalled bool
 	// wasOutOfService means that its window does not count until it has caught up.
 	wasOutOfService bool
 	// limitedAt is when it last limited writes. It stays a laggard for a while after that, because a slow
@@ -72,12 +74,12 @@ func (s *laggardSet) update(now time.Time, admittedWeight uint64, reports []Repo
 		}
 		isBehind := !report.Serving || admittedWeight >= report.getLimit()
 		member.wasOutOfService = !report.Serving || member.wasOutOfService && isBehind
-		member.wasSilent = member.wasSilent && isBehind
+		member.wasSilent, member.hasStalled = member.wasSilent && isBehind, member.hasStalled && isBehind
 		if isBehind || now.Sub(member.limitedAt) < maxStagnantCount*progressInterval {
 			backlog := admittedWeight - min(admittedWeight, report.IndexedWeight)
-			floorRate := catchUpFloorShare * majorityRate
-			if report.IsSlowMachine {
-				floorRate = floorShare * majorityRate // A catch-up alone does not make a machine slower than that.
+			floorRate := floorShare * majorityRate // A catch-up alone does not make a slow machine slower than that.
+			if (member.wasSilent || member.hasStalled) && !report.IsSlowMachine {
+				floorRate = catchUpFloorShare * majorityRate
 			}
 			member.addSample(now.Add(-report.Age), report.IndexedWeight, backlog, floorRate)
 			if rate := member.computeAllowedRate(backlog, floorRate); rate > 0 {
@@ -101,6 +103,7 @@ func (l *laggard) addSample(reportedAt time.Time, indexedWeight, backlog uint64,
 		return
 	default:
 		l.progressRate = float64(indexedWeight-l.sampledWeight) / elapsed.Seconds()
+		l.hasStalled = l.hasStalled || l.progressRate == 0
 	}
 	if l.progressRate <= floorRate || backlog < l.sampledBacklog && l.stagnantCount < maxStagnantCount {
 		l.stagnantCount = 0

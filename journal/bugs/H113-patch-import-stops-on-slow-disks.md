@@ -17,6 +17,8 @@ with syncs of 400 ms, and with 900 ms and `--payload-columns`.
 **Cost.** A hedged request with a failed operation returns once its hedge does, after at most three times the duration of its first attempt.
 That delay was not measured.
 
-**What remains.** A model tester of the fix saw the import stop in 4 of 4 first runs with syncs of 1.5 s, and in 1 of 4 resumed ones. It also stops with one endpoint. The cause is not traced.
-`h113_patch_import_stops_on_slow_disks.py` is expected to fail.
-It still showed with the code of 0.6.0, in which one patch takes 4.1 s at that sync time. From reading, a hedge that responds first makes the refusal unknown, which does not explain the case of one endpoint.
+**Second cause.** A model tester of the fix saw the import stop with syncs of 1.5 s, also with one endpoint. One commit then takes 4 s, and a write that follows another entry up to twice that.
+A coordinator ended every call to a leader after 5 s, with an unknown outcome, so each round's `NOT_FOUND` was unknown again.
+
+**Second fix.** A node reports how long the latest commit of its shards took, and a call to it lasts four times that, from 5 to 20 s. A leader that commits nothing, or answers no probe, still gets 5 s.
+`TestCallWaitsLongerForALeaderWhoseCommitsAreSlow` fails without that. The script passed three times, and was removed.

@@ -49,3 +49,6 @@ In one run of that row on a busy machine, 28 of 200 records succeeded before, wi
 **What remains.** Each node learns the limit from one failure, which causes elections. Starting with a low limit would avoid it, but a cluster whose commits take over 100 ms would then never raise the limit.
 
 **Tests.** `TestRetryAfterASlowUnknownOutcomeHasSmallerChunks`, `TestLimitedCallOmitsTheShardsWhoseRecordsDoNotFit` and `TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock`.
+
+**Third fix.** A model tester suspected that a shard which keeps answering `UNAVAILABLE` fills every call that has room for one shard. It did, so the leader's other shards waited for its retry timeout.
+They are now sent before its retry (`TestUnavailableShardDelaysNoOtherInALimitedCall`).

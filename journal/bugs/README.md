@@ -474,6 +474,10 @@
 - [K37: a killed Parquet export blocked the next one](K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail](K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags until it is replaced (open)](K40-slow-replica-lags.md)
+- [R877: a congested node made two healthy ones exchange leaderships](R877-congested-node-moves-leaderships.md)
+- [R878: a node that paused for seconds got its leaderships back each time](R878-leadership-returns-between-pauses.md)
+- [R879: the repeat of an applied write needed admission](R879-repeat-needs-admission.md)
+- [R880: one shard held up a later update in all others](R880-update-waits-for-every-shard.md)
 - [B876: an index that was behind kept all its changes on disk](B876-lagging-index-keeps-its-change-log.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](K41-reads-in-a-burst.md)
 - [K42: memory without a budget](K42-memory-without-a-budget.md)
