@@ -28,6 +28,7 @@ type Controller struct {
 	ledger     ledger
 	slowStart  slowStart
 	saturation saturation
+	readDelay  readDelayLimit
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
@@ -36,7 +37,8 @@ type Controller struct {
 	// pacer spaces all writes, and bulkDeletes only those.
 	pacer, bulkDeletes pacer
 
-	lastElastic time.Time
+	// waitedAt is when a write of any class last had to wait.
+	waitedAt, lastElastic time.Time
 	// lastForeground is when a write that is not elastic last asked for admission.
 	lastForeground time.Time
 	// lastInteractive is the same for a write that is no bulk delete either.
@@ -57,6 +59,7 @@ func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report,
 	c.slowStart.update(now, leader.LagBound, indexed.Work, c.policy.serving)
 	c.updateSharedWindow(c.getEffectiveWeight(leader.getAdmittedWeight(), Work{}), leader.IsFollower)
 	c.saturation.update(now, c.policy.DrainRate)
+	c.readDelay.update(now, &c.policy, leader.getAdmittedWeight(), c.waitedAt)
 }
 
 // GetPolicy returns the limits that follow from the latest reports. It is valid until Update.
@@ -159,8 +162,8 @@ func (c *Controller) findObstacle(
 func (c *Controller) delayOrRefuse(
 	now time.Time, leader LeaderState, request Request, reason Reason, delay time.Duration,
 ) Decision {
-	c.waitReasons[request.getClass()] = reason
-	if request.Elastic && (reason == IndexLag || reason == CatchUp) && c.mustYield(now, request) {
+	c.waitReasons[request.getClass()], c.waitedAt = reason, now
+	if request.Elastic && (reason == IndexLag || reason == CatchUp || reason == ReadDelay) && c.mustYield(now, request) {
 		reason = ElasticYield
 	}
 	rate, _ := c.getRateLimit(leader.getAdmittedWeight())

@@ -59,6 +59,7 @@ const (
 	NoServingReplica Reason = "index_recovering"
 	IndexLag         Reason = "index_lag"
 	CatchUp          Reason = "replica_catch_up"
+	ReadDelay        Reason = "read_delay"
 	ElasticYield     Reason = "elastic"
 	ApplyBacklog     Reason = "apply_backlog"
 	DiskBacklog      Reason = "disk_backlog"

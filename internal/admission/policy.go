@@ -14,7 +14,7 @@ const (
 
 	// elasticWindowDivisor leaves most of each window to foreground writes.
 	elasticWindowDivisor = 5
-	// A minority's window does not limit writes to less than floorShare of the majority's drain rate.
+	// Neither waiting reads nor a minority's window limit writes to less than floorShare of the majority's drain rate.
 	floorShare = 0.5
 )
 
@@ -43,6 +43,8 @@ type Report struct {
 	// ApplyDelay and ScanDelay are how long reads on its node wait for apply and for other
 	// scans, by DelayMeter. Both are 0 if the node serves no reads.
 	ApplyDelay, ScanDelay time.Duration
+	// SchedulerDelay is how long they wait as runnable goroutines while the node's processors are full.
+	SchedulerDelay time.Duration
 }
 
 func (r Report) getLimit() uint64 { return r.IndexedWeight + r.Window }
@@ -69,6 +71,8 @@ type Policy struct {
 	DiskWindow uint64
 	// ApplyDelay and ScanDelay are the highest of the serving voters, apart from slow and recovering nodes.
 	ApplyDelay, ScanDelay time.Duration
+	// ReadDelay is how long reads wait for processors on at least a majority of the voters.
+	ReadDelay time.Duration
 
 	// Work must fit the windows of requiredCount of the serving voters.
 	serving       []Report
@@ -111,7 +115,7 @@ func newPolicy(reports []Report, voterCount int) Policy {
 	slices.SortFunc(serving, func(a, b Report) int { return cmp.Compare(b.getLimit(), a.getLimit()) })
 	policy.serving, policy.requiredCount = serving, min(majority, len(serving))
 	slowest := serving[policy.requiredCount-1]
-	policy.HasServingReplica = true
+	policy.HasServingReplica, policy.ReadDelay = true, findMajorityReadDelay(serving, policy.requiredCount)
 	policy.Limit, policy.ElasticLimit = slowest.getLimit(), slowest.getElasticLimit()
 	policy.IndexedWeight, policy.Window, policy.DrainRate = slowest.IndexedWeight, slowest.Window, slowest.DrainRate
 	policy.Memory.KeywordWindow, policy.Memory.KeywordBytes = slowest.Memory.KeywordWindow, slowest.Memory.KeywordBytes
@@ -128,4 +132,14 @@ func newPolicy(reports []Report, voterCount int) Policy {
 		}
 	}
 	return policy
+}
+
+// findMajorityReadDelay returns the highest delay that requiredCount of the reports reach. Reads avoid the others.
+func findMajorityReadDelay(serving []Report, requiredCount int) time.Duration {
+	delays := make([]time.Duration, 0, 8)
+	for i := range serving {
+		delays = append(delays, serving[i].ScanDelay+serving[i].SchedulerDelay)
+	}
+	slices.Sort(delays)
+	return delays[len(delays)-requiredCount]
 }

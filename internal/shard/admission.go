@@ -66,9 +66,12 @@ func (s *Set) RecordRead() {
 	}
 }
 
+// HasRecentRead reports whether the node serves reads.
+func (s *Set) HasRecentRead() bool { return time.Since(*s.lastRead.Load()) < admission.IdleInterval }
+
 // GetApplyDelay returns how long the node's reads wait for apply, or 0 if it serves none.
 func (s *Set) GetApplyDelay() (delay time.Duration) {
-	if now := time.Now(); now.Sub(*s.lastRead.Load()) < admission.IdleInterval {
+	if now := time.Now(); s.HasRecentRead() {
 		for _, replica := range s.List() {
 			delay = max(delay, replica.applyDelay.GetDelay(now))
 		}
@@ -223,6 +226,10 @@ func (r *Replica) convertRefusal(decision admission.Decision) *apierror.Error {
 			r.id, builder.ErrIndexFull).WithReason(lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL)
 	case admission.DiskFull:
 		return statemachine.NewDiskFullError(r.id)
+	case admission.ReadDelay:
+		r.set.config.OnRefusal(string(decision.Reason))
+		return apierror.NewOverloaded(decision.Delay,
+			"shard %d is refusing writes to leave processors to its reads (%s)", r.id, decision.Reason)
 	default:
 		config := &r.set.config
 		config.OnRefusal(string(decision.Reason))

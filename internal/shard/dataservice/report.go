@@ -15,7 +15,14 @@ import (
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
 
-const sampleLifetime = 200 * time.Millisecond
+const (
+	sampleLifetime = 200 * time.Millisecond
+	// A read takes at least waitsPerRead times the mean wait of a runnable goroutine, because its messages also wait
+	// in the sockets until a run queue is empty.
+	waitsPerRead = 24
+	// Those waits count in proportion as the use of the processors rises from busyProcessorUse to all.
+	busyProcessorUse = 0.8
+)
 
 // nodeSample holds the measurements that are too costly to take for each report.
 type nodeSample struct {
@@ -32,6 +39,16 @@ func (s *Service) getSample() *nodeSample {
 		s.sample.Store(sample)
 	}
 	return sample
+}
+
+// estimateSchedulerDelay returns how long reads wait for processors outside the scan queue. It omits the waits beside
+// idle processors, such as those for a busy host, which fewer writes would not shorten.
+func (s *Service) estimateSchedulerDelay(data *Data) time.Duration {
+	if s.config.GetProcessorUse == nil || !data.Replicas.HasRecentRead() {
+		return 0
+	}
+	saturation := min(max(float64(s.config.GetProcessorUse())-busyProcessorUse, 0)/(1-busyProcessorUse), 1)
+	return time.Duration(saturation * waitsPerRead * float64(s.schedulerDelay.GetMean()))
 }
 
 // GetReport implements peerpb.DataServer.
@@ -72,6 +89,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	// Fewer writes would not shorten a stall that has another cause than busy processors, such as a disk flush.
 	report.ApplyDelayUs = min(data.Replicas.GetApplyDelay(), s.schedulerDelay.GetP99()).Microseconds()
 	report.ScanDelayUs = s.scans.delay.GetDelay(time.Now()).Microseconds()
+	report.SchedulerDelayUs = s.estimateSchedulerDelay(data).Microseconds()
 	report.LacksCells, report.SearchRecall = stats.LacksCells, findLowestRecall(data.Builder.ListRecallStats())
 	report.BackfillBlockedReason = fieldStatus.BlockedReason
 	if stats.RecordCapacity > 0 {
