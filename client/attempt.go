@@ -182,7 +182,7 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Resp
 // request, one at a time, and the first final response is the outcome. This also
 // bypasses a node that responds to clients but is partitioned from its peers.
 func (r *rpc[Request, Response]) sendAttempt(ctx context.Context) outcome[Response] {
-	config, isShortRead := &r.client.config, r.kind == readCall && !r.isLongRunning
+	config, isShortRead := &r.client.config, r.kind == readCall && !r.isLongRunning && !r.isClusterOverloaded()
 	if isHedged := (isShortRead || r.isWrite) && !config.DisableRetries || isShortRead && config.HedgeReads; !isHedged {
 		if r.pacer != nil {
 			target, delay := r.target, r.getLateDelay()

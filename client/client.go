@@ -78,8 +78,9 @@ type Client struct {
 	router *router
 	pacers *readPacers
 	// queryGate is for the index queries that need all shards.
-	queryGate *shardGate
-	combiner  writeCombiner
+	queryGate     *shardGate
+	queryShedders queryShedders
+	combiner      writeCombiner
 	// uploadSlot serializes the retries of writes that a node timed out while they arrived. Concurrent
 	// retries would share the link as before, and stay below the node's minimum rate.
 	uploadSlot chan struct{}

@@ -146,7 +146,7 @@ func callEndpoints[Request, Response any](
 	var last outcome[Response]
 	remote.runAttempts(ctx, func() *Error {
 		start := time.Now()
-		result := remote.sendGatedAttempt(ctx)
+		result := remote.sendUnlessShed(ctx)
 		if policy.kind == mutationCall && !remote.state.MayBeApplied && result.failure != nil &&
 			result.failure.Code == OutcomeUnknown {
 			ctx = context.WithValue(ctx, administrativeKey{}, start)

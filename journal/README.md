@@ -137,6 +137,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Latency of wide fan-outs](fan-out.md)
 - [Choosing replicas, and hedging early](hedging.md)
 - [One saturated copyset](saturated-copyset.md)
+- [Classes of queries, and shedding in the client](query-classes.md)
 - [Uneven and excessive traffic](hard-traffic.md)
 - [Attaching records to scans](attached-records.md)
 - [Batching index queries in a large cluster](query-batching.md)

@@ -212,7 +212,7 @@ func TestConcurrentLongScansAllFinish(t *testing.T) {
 		f.mustWrite(operations...)
 		coordinator := f.startCoordinatorWithBudget(1, 4<<20)
 		// Every search finds the permit taken, and must wait for it without memory.
-		require.True(t, coordinator.fanOut.bounded.longScanShares.TryAcquire(longScanShareCount))
+		require.True(t, coordinator.longScanShares.TryAcquire(longScanShareCount))
 		results := make(chan error, searchCount)
 		for range searchCount {
 			go func() {
@@ -223,11 +223,11 @@ func TestConcurrentLongScansAllFinish(t *testing.T) {
 		}
 		require.Empty(t, results)
 		require.Zero(t, coordinator.budget.Used())
-		coordinator.fanOut.bounded.longScanShares.Release(longScanShareCount)
+		coordinator.longScanShares.Release(longScanShareCount)
 		for range searchCount {
 			require.NoError(t, <-results)
 		}
-		require.True(t, coordinator.fanOut.bounded.longScanShares.TryAcquire(longScanShareCount))
+		require.True(t, coordinator.longScanShares.TryAcquire(longScanShareCount))
 	})
 }
 

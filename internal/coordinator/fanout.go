@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,27 +18,81 @@ const (
 	fanOutTimeout     = time.Second
 	// Batched calls cost less, and a coordinator makes them only during its turn.
 	batchedCallsPerCall = 8
+	// largeQueriesPerProcessor keep the slots for long scans of three replicas busy.
+	largeQueriesPerProcessor = 2
+	// The large queries of a limiter may hold 1/largeWaiterDivisor of the request memory while they wait.
+	largeWaiterDivisor = 4
 )
 
-// fanOutLimiter bounds the calls that a coordinator's index queries have in
+// fanOutLimiter bounds the calls that a coordinator's index queries of one class have in
 // progress. A query that waits here costs little, while one that has started
 // holds a goroutine on this node and on every node that it asks.
 type fanOutLimiter struct {
+	class     admission.QueryClass
 	limit     int64
 	available *semaphore.Weighted
 	queue     admission.QueueLimit
-	// longScanShares is that of longScanPermit. All requests have one budget, so they use that of the bounded limiter.
-	longScanShares *semaphore.Weighted
+	shedder   *admission.Shedder
+	// largeQueryCount includes those that wait.
+	largeQueryCount atomic.Int64
 }
 
 // fanOutLimiters keeps queries that wait for a builder from delaying the others.
-type fanOutLimiters struct{ bounded, strong *fanOutLimiter }
+type fanOutLimiters [admission.QueryClassCount]struct{ bounded, strong *fanOutLimiter }
 
-func newFanOutLimiter() *fanOutLimiter {
-	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
-	return &fanOutLimiter{
-		limit: limit, available: semaphore.NewWeighted(limit), longScanShares: semaphore.NewWeighted(longScanShareCount),
+func newFanOutLimiters() (limiters fanOutLimiters) {
+	for class := range admission.QueryClassCount {
+		limiters[class].bounded, limiters[class].strong = newFanOutLimiter(class), newFanOutLimiter(class)
 	}
+	return limiters
+}
+
+func newFanOutLimiter(class admission.QueryClass) *fanOutLimiter {
+	limit := int64(callsPerProcessor * min(runtime.GOMAXPROCS(0), 8))
+	return &fanOutLimiter{class: class, limit: limit, available: semaphore.NewWeighted(limit), shedder: admission.NewQueryShedder()}
+}
+
+// classifyQuery sets the class of a request that ranks resultCount records.
+func (s *session) classifyQuery(resultCount int, isExact, hasSummary bool) {
+	s.class, s.resultCount = admission.ClassifyQuery(resultCount, isExact, hasSummary), resultCount
+}
+
+func (s *session) getFanOutLimiter(isStrong bool) *fanOutLimiter {
+	if isStrong {
+		return s.coordinator.fanOut[s.class].strong
+	}
+	return s.coordinator.fanOut[s.class].bounded
+}
+
+// computeFanOutWeight returns the part of limiter that the request takes to ask nodeCount nodes. The large queries
+// that run together fit half of the request memory, so none is refused for it after its scans.
+func (s *session) computeFanOutWeight(limiter *fanOutLimiter, nodeCount int) int64 {
+	if s.class == admission.LargeQueries {
+		size := int64(roundCopies * min(s.resultCount*typicalRecordBytes, s.getRoundBytes()))
+		return max(callsPerProcessor/largeQueriesPerProcessor, limiter.limit*size/max(s.memory.budget.Limit()/2, 1))
+	}
+	weight := min(int64(nodeCount), limiter.limit/4)
+	if s.turnDuration > 0 {
+		return max(1, weight/batchedCallsPerCall)
+	}
+	return weight
+}
+
+// admitQuery refuses a query before it holds size bytes of a budget of budgetBytes. Otherwise the caller must call release.
+func (l *fanOutLimiter) admitQuery(size, budgetBytes int64) (release func(), _ error) {
+	if !l.shedder.Admit(time.Now()) {
+		return nil, errQueryShed
+	}
+	if l.class != admission.LargeQueries {
+		return func() {}, nil
+	}
+	release = func() { l.largeQueryCount.Add(-1) }
+	if count := l.largeQueryCount.Add(1); count > 1 && count*size > budgetBytes/largeWaiterDivisor {
+		release()
+		return nil, apierror.NewOverloaded(fanOutTimeout/4,
+			"this node has %d exact searches or requests for over %d records in progress", count-1, admission.MaxPlainResultCount)
+	}
+	return release, nil
 }
 
 // fanOutPermit is one query's part of a fanOutLimiter.
@@ -54,14 +109,14 @@ func (p *fanOutPermit) shrink(weight int64) {
 	}
 }
 
-// run calls query once there is room for its calls to nodeCount nodes. wait releases
-// those that have returned if the query then waits long for a few shards.
-func (l *fanOutLimiter) run(ctx context.Context, nodeCount int, isBatched bool, wait *shardWait, query func() error) error {
-	weight := min(int64(nodeCount), l.limit/4)
-	if isBatched {
-		weight = max(1, weight/batchedCallsPerCall)
+// run calls query once there is room for weight. wait releases the calls that have returned
+// if the query then waits long for a few shards.
+func (l *fanOutLimiter) run(ctx context.Context, weight int64, wait *shardWait, query func() error) error {
+	queue := &l.queue
+	if l.class == admission.LargeQueries {
+		queue = new(admission.QueueLimit) // A few callers make a standing queue, so only admitQuery limits it.
 	}
-	switch _, err := l.queue.Acquire(ctx, l.available, weight, fanOutTimeout); {
+	switch _, err := queue.Acquire(ctx, l.available, weight, fanOutTimeout); {
 	case errors.Is(err, admission.ErrQueueFull):
 		return apierror.NewOverloaded(fanOutTimeout/4, "index queries arrive faster than this node's %d calls serve them", l.limit)
 	case err != nil:

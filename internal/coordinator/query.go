@@ -84,6 +84,7 @@ func (c *Coordinator) Query(ctx context.Context, message *lagboundv1.QueryReques
 	// cursor when the index catches up.
 	query.Strong = query.Strong || query.Order.HasField && query.Cursor == nil
 	session.projection = query.Projection
+	session.classifyQuery(query.Limit, false, !query.Summary.IsEmpty())
 	session.startProfiler(ctx, message.Profile)
 	var page *collector
 	var summary *lagboundv1.FacetsResponse

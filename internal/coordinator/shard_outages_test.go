@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -121,7 +122,7 @@ func TestQueryThatWaitsForAShardReleasesItsOtherCalls(t *testing.T) {
 				assert.Error(t, err)
 			})
 			time.Sleep(300 * time.Millisecond)
-			limiter := f.fanOut.bounded
+			limiter := f.fanOut[admission.PlainQueries].bounded
 			require.True(t, limiter.available.TryAcquire(limiter.limit-2))
 			limiter.available.Release(limiter.limit - 2)
 		})

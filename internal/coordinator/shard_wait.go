@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 )
@@ -85,15 +86,18 @@ func (w *shardWait) tryBecomeWaiter(limit int32) bool {
 // MayRetry implements routing.Waiter.
 func (w *shardWait) MayRetry(failures []routing.Failure) bool {
 	w.outages.addDoubts(failures)
-	w.RecordWait(1)
+	w.shrinkPermit(1, true)
 	return len(w.listFailures(listFailedRanges(failures))) == 0
 }
 
 // RecordWait implements routing.Waiter.
-func (w *shardWait) RecordWait(callCount int) {
+func (w *shardWait) RecordWait(callCount int) { w.shrinkPermit(callCount, false) }
+
+// shrinkPermit leaves a large query its permit until a call has failed, because all its calls take long.
+func (w *shardWait) shrinkPermit(callCount int, hasFailed bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.permit != nil {
+	if w.permit != nil && (hasFailed || w.permit.limiter.class != admission.LargeQueries) {
 		w.permit.shrink(int64(callCount))
 	}
 }

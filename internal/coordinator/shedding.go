@@ -38,14 +38,15 @@ func (c *Coordinator) recordAdmission(operations []operation) {
 var errQueryShed = apierror.NewOverloaded(admission.ShedRetryDelay,
 	"index queries arrive faster than the replicas of some shard serve them")
 
-// recordQueryAdmission takes the ranges that made an index query fail, if any.
-// Other refusals than those of a saturated replica may concern only this query.
-func (c *Coordinator) recordQueryAdmission(failures []routing.Failure) {
+// recordAdmission takes the ranges that made an index query fail, if any. Other refusals than those of
+// a saturated replica may concern only this query, as does a long scan among plain queries.
+func (l *fanOutLimiter) recordAdmission(failures []routing.Failure) {
 	acceptedShare := 1.0
 	if slices.ContainsFunc(failures, func(failure routing.Failure) bool {
-		return failure.Error.Code == apierror.Overloaded && strings.Contains(failure.Error.Message, peerpb.ScanQueueName)
+		return failure.Error.Code == apierror.Overloaded && (strings.Contains(failure.Error.Message, peerpb.ScanQueueName) ||
+			l.class != admission.PlainQueries && strings.Contains(failure.Error.Message, peerpb.LongScanQueueName))
 	}) {
 		acceptedShare = 0
 	}
-	c.queryShedder.Record(time.Now(), acceptedShare)
+	l.shedder.Record(time.Now(), acceptedShare)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -74,13 +75,13 @@ func TestSaturatedFanOutLimiterKeepsItsQueueShort(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const queryDuration = 20 * time.Millisecond
-		limiter := newFanOutLimiter() // It runs 4 queries at a time, or 200 a second.
+		limiter := newFanOutLimiter(admission.PlainQueries) // It runs 4 queries at a time, or 200 a second.
 		var queries sync.WaitGroup
 		defer queries.Wait()
 		for i := range 3000 {
 			queries.Go(func() {
 				start := time.Now()
-				_ = limiter.run(t.Context(), 1000, false, &shardWait{}, func() error { time.Sleep(queryDuration); return nil })
+				_ = limiter.run(t.Context(), limiter.limit/4, &shardWait{}, func() error { time.Sleep(queryDuration); return nil })
 				assert.True(t, i < 1500 || time.Since(start) < 4*queryDuration)
 			})
 			time.Sleep(2 * time.Millisecond)

@@ -2,3 +2,6 @@ package peerpb
 
 // ScanQueueName begins the message with which a node refuses a scan because it is saturated with scans.
 const ScanQueueName = "index queries"
+
+// LongScanQueueName replaces it for a scan that has waited for other long ones.
+const LongScanQueueName = "long index scans"

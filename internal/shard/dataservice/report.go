@@ -19,7 +19,7 @@ const (
 	sampleLifetime = 200 * time.Millisecond
 	// A read takes at least waitsPerRead times the mean wait of a runnable goroutine, because its messages also wait
 	// in the sockets until a run queue is empty.
-	waitsPerRead = 24
+	waitsPerRead = 48
 	// Those waits count in proportion as the use of the processors rises from busyProcessorUse to all.
 	busyProcessorUse = 0.8
 )

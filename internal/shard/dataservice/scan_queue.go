@@ -39,7 +39,7 @@ func newScanQueue(processorCount int) *scanQueue {
 func (q *scanQueue) runRead(ctx context.Context, read func(index.Scope) error) error {
 	err := q.runInSlot(ctx, q.short, peerpb.ScanQueueName, read)
 	if errors.Is(err, index.ErrRepeatAsLong) {
-		return q.runInSlot(ctx, q.long, "long index scans", read)
+		return q.runInSlot(ctx, q.long, peerpb.LongScanQueueName, read)
 	}
 	return err
 }

@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
+)
+
+// R840.
+func TestOverloadOfLargeSearchesWastesNoScanAndSparesTheOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const callDelay, offeredCount = 20 * time.Millisecond, 3000
+		f := newFixture(t, 6)
+		f.loadListings(10)
+		f.change(func(data *fakeData) { data.callDelay = callDelay })
+		embedding := []float32{1, 0, 0, 0}
+		var searches sync.WaitGroup
+		var servedCount atomic.Int64
+		for i := range offeredCount {
+			searches.Go(func() {
+				_, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: embedding, Exact: true, K: new(uint32(1000))})
+				if err == nil {
+					servedCount.Add(1)
+				} else if assert.Equal(t, apierror.Overloaded, apierror.From(err, apierror.Unavailable).Code) {
+					assert.False(t, strings.Contains(err.Error(), "bytes"), "refused for memory: %v", err)
+				}
+			})
+			if i%100 == 0 {
+				searches.Go(func() {
+					start := time.Now()
+					_, err := f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: embedding})
+					assert.NoError(t, err)
+					assert.LessOrEqual(t, time.Since(start), 3*callDelay)
+				})
+			}
+			time.Sleep(time.Millisecond / 2)
+		}
+		searches.Wait()
+		// At least two run at a time, in at most two rounds.
+		require.GreaterOrEqual(t, servedCount.Load(), int64(offeredCount*time.Millisecond/2/callDelay))
+		scanCount := 0
+		for _, calls := range takeCalls[*peerpb.SearchRequest](f) {
+			scanCount += len(calls)
+		}
+		require.Less(t, scanCount, 3*(int(servedCount.Load())+offeredCount/100))
+	})
+}
+
+func TestRefusedLongScansShedOnlyTheirClass(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 6)
+		f.refuseSecondShard(func(transport.NodeID) *apierror.Error {
+			return apierror.NewOverloaded(0, "%s have waited", peerpb.LongScanQueueName)
+		})
+		scannedCount := 0
+		for range 500 {
+			_, err := f.Count(t.Context(), &lagboundv1.CountRequest{})
+			requireCode(t, apierror.Overloaded, err)
+			scannedCount += min(1, len(takeCalls[*peerpb.CountRequest](f)))
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Less(t, scannedCount, 50)
+
+		f.change(func(data *fakeData) { data.refuse = nil })
+		for range 20 {
+			_, err := f.Query(t.Context(), &lagboundv1.QueryRequest{Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG})
+			require.NoError(t, err)
+		}
+	})
+}

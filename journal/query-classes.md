@@ -1,0 +1,1 @@
+# Classes of queries, and shedding in the client
