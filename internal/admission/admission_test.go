@@ -27,6 +27,8 @@ type simulatedReplica struct {
 	report                Report
 	maxLag                time.Duration
 	applyDelay            time.Duration
+	// contendedRate, unless 0, is the logged rate at which reads wait targetReadDelay.
+	contendedRate float64
 }
 
 type simulation struct {
@@ -39,6 +41,7 @@ type simulation struct {
 	// foregroundRate is offered beside the rate that offer is given.
 	foregroundRate         float64
 	foregroundRefusalCount int
+	lastRefusedArrival     time.Time
 	// maxForegroundWait is that of the admitted writes.
 	maxForegroundWait time.Duration
 }
@@ -70,7 +73,7 @@ func (s *simulation) exchangeReports() {
 				Window: ComputeWindow(Load{LagBound: testLagBound, Lag: lag, DrainRate: replica.reportedRate}),
 			}
 		}
-		replica.report.ApplyDelay = replica.applyDelay
+		replica.report.ApplyDelay, replica.report.SchedulerDelay = replica.applyDelay, s.getReadDelay(replica.contendedRate)
 		reports = append(reports, replica.report)
 	}
 	s.controller.Update(s.now, s.getLeaderState(), reports, len(reports))
@@ -98,6 +101,7 @@ func (s *simulation) decide(_ struct{}, request Request) Decision {
 		s.maxForegroundWait = max(s.maxForegroundWait, request.Waited)
 		if decision.Action == Refuse {
 			s.foregroundRefusalCount++
+			s.lastRefusedArrival = s.now.Add(-request.Waited)
 		}
 	}
 	return decision

@@ -26,3 +26,11 @@ func TestSchedulerDelayCoversOnlyTheLastInterval(t *testing.T) {
 		require.Equal(t, reading.expected, delay.p99, "counts %v", reading.counts)
 	}
 }
+
+func TestSchedulerDelayHasTheMeanOfTheLastInterval(t *testing.T) {
+	var delay SchedulerDelay
+	for _, counts := range [][]uint64{{0, 0, 100}, {2, 1, 101}} {
+		delay.addReading(&metrics.Float64Histogram{Counts: counts, Buckets: []float64{math.Inf(-1), 1, 3, math.Inf(1)}})
+	}
+	require.Equal(t, time.Second, delay.mean)
+}
