@@ -18,7 +18,7 @@ func (g *Group) checkAgainstPeers() {
 		return
 	}
 	cluster, status := invariant.Cluster, &g.status
-	cluster.CheckCommit(uint64(g.id), status.CommitIndex, status.Term, status.IsLeader)
+	cluster.CheckCommit(uint64(g.id), status.CommitIndex, status.Term, status.IsLeader || status.HasCommittedWithPeers)
 	if status.Leader != 0 {
 		cluster.CheckAgreement(fmt.Sprintf("the leader of group %d in term %d", g.id, status.Term), status.Leader.String())
 	}

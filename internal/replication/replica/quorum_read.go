@@ -28,6 +28,8 @@ type quorumState struct {
 	pending []pendingRead
 	// peers is keyed by the replica IDs of the other voters.
 	peers map[uint64]quorumPeer
+	// commitIndex is the last entry that commitWithPeers has committed.
+	commitIndex uint64
 }
 
 // quorumPeer is what a follower knows about another voter.
@@ -292,7 +294,7 @@ func (r *Replica) commitWithPeers() {
 		return
 	}
 	term := r.hardState.Term
-	r.cause = causeCommitNotice
+	r.cause, r.quorum.commitIndex = causeCommitNotice, index
 	r.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(r.softState.Lead), To: &r.id, Term: &term,
 		Index: &index, LogTerm: &term, Commit: &index,

@@ -21,6 +21,8 @@ type Status struct {
 	// IsFenced reports that a leader contradicted this replica's committed log.
 	// The replica keeps its data and takes no further part.
 	IsFenced bool
+	// HasCommittedWithPeers reports that CommitIndex is a commit of the followers, without their leader.
+	HasCommittedWithPeers bool
 }
 
 // ToShardInfo describes the replica to other nodes. The metadata group has a nil keyRange.
@@ -50,6 +52,8 @@ func (r *Replica) GetStatus() Status {
 		Members:       r.applied.Members,
 		NextReplicaID: r.applied.NextReplicaID,
 		IsFenced:      errors.Is(r.stopErr, ErrFenced),
+
+		HasCommittedWithPeers: r.quorum.commitIndex != 0 && r.quorum.commitIndex == r.hardState.Commit,
 	}
 }
 

@@ -48,7 +48,7 @@ func (c *clusterChecker) CheckAgreement(key, value string) {
 	c.values[key] = value
 }
 
-func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader bool) {
+func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isWitness bool) {
 	if c.isExempt() {
 		return
 	}
@@ -58,15 +58,15 @@ func (c *clusterChecker) CheckCommit(group, commitIndex, term uint64, isLeader b
 	commits := c.commits[group]
 	position := sort.Search(len(commits), func(i int) bool { return commits[i].index >= commitIndex })
 	switch {
-	case position == len(commits) && !isLeader:
+	case position == len(commits) && !isWitness:
 		// A recovery has forced the entries, and a crash may still undo that.
 	case len(commits) == 0:
 		c.commits[group] = []commit{{index: commitIndex}} // A group starts with committed entries.
 	case position == len(commits):
 		c.commits[group] = append(commits, commit{commitIndex, term})
 	case term >= commits[position].term:
-	case isLeader:
-		// Delayed acknowledgments show a deposed leader that its own term had committed these entries.
+	case isWitness:
+		// Delayed acknowledgments show a replica that its own term had committed these entries.
 		for i := range commits[:position] {
 			commits[i].term = min(commits[i].term, term)
 		}
