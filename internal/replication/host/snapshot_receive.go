@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/replication/replica"
@@ -34,6 +35,10 @@ func (r snapshotRecipient) Check(sender transport.NodeID, header snapshot.Header
 func (r snapshotRecipient) Stage(header snapshot.Header, stream io.Reader) (snapshot.Staged, error) {
 	staged, err := r.host.config.StageSnapshot(header.Group, header.State, stream)
 	return receivedSnapshot{staged, r.host, header}, err
+}
+
+func (r snapshotRecipient) IsSilent(peer transport.NodeID) bool {
+	return slices.Contains(r.host.getSilentNodes(), peer)
 }
 
 // receivedSnapshot implements snapshot.Staged.

@@ -30,6 +30,7 @@ type incomingTransfer struct {
 	// writeSlot is held while a chunk is written to pipe and counted.
 	writeSlot  chan struct{}
 	chunkCount atomic.Uint64
+	progress   progressClock
 
 	// Service.mutex guards these. expiry runs while streamCount is 0.
 	streamCount int
@@ -53,6 +54,7 @@ func (t *incomingTransfer) addChunk(number uint64, chunk []byte) {
 	case number == t.chunkCount.Load():
 		_, _ = t.pipe.Write(chunk) // After an error the transfer ends, with its own error.
 		t.chunkCount.Add(1)
+		t.progress.recordProgress()
 	}
 }
 
@@ -167,7 +169,7 @@ func (s *Service) attachStream(sender transport.NodeID, received request) (*inco
 	}
 	// A sender that is reachable takes precedence, from its next attempt on.
 	for _, other := range s.receiving {
-		if other.streamCount == 0 && (existing == nil || other == existing) {
+		if (other.streamCount == 0 || s.isCutOff(other.sender, &other.progress)) && (existing == nil || other == existing) {
 			other.abandon()
 		}
 	}
@@ -190,6 +192,7 @@ func (s *Service) startTransferLocked(sender transport.NodeID, received request)
 		request: received, sender: sender, pipe: writer, streamCount: 1,
 		writeSlot: make(chan struct{}, 1), done: make(chan struct{}),
 	}
+	transfer.progress.recordProgress()
 	transfer.expiry = time.AfterFunc(resumeTimeout, transfer.abandon)
 	transfer.expiry.Stop()
 	isStarted := s.tasks.Start(func(ctx context.Context) {

@@ -38,6 +38,7 @@ type outgoingTransfer struct {
 	// The recipient has at least receivedCount chunks. Each increase clears interruptedAt.
 	receivedCount uint64
 	interruptedAt time.Time
+	progress      progressClock
 
 	// The current stream's next chunk is nextChunk. timeout ends the stream with cancelStream.
 	stream       grpc.ClientStream
@@ -48,10 +49,13 @@ type outgoingTransfer struct {
 
 // Send returns nil once node has durably stored header.State.Index.
 func (s *Service) Send(ctx context.Context, node transport.NodeID, header Header, source Source) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	t := &outgoingTransfer{
 		service: s, ctx: ctx, node: node, request: request{transferID: rand.Uint64() | 1, header: header},
 		recentChunks: make([][]byte, resendBytes/s.chunkBytes),
 	}
+	defer s.registerSend(t, cancel)()
 	defer t.closeStream()
 	if err := t.openStream(); err != nil {
 		return err
@@ -62,6 +66,18 @@ func (s *Service) Send(ctx context.Context, node transport.NodeID, header Header
 		t.abort()
 	}
 	return err
+}
+
+func (s *Service) registerSend(t *outgoingTransfer, cancel context.CancelFunc) (unregister func()) {
+	t.progress.recordProgress()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sending[t] = cancel
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.sending, t)
+	}
 }
 
 // writeSource half-closes the stream only if the snapshot is complete.
@@ -96,6 +112,7 @@ func (t *outgoingTransfer) finishChunk() error {
 		return err
 	}
 	t.chunkCount++
+	t.progress.recordProgress()
 	next := t.getChunk(t.chunkCount)
 	*next = (*next)[:0]
 	return t.callWithResume(t.sendChunks)

@@ -8,8 +8,10 @@ package snapshot
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -52,6 +54,8 @@ type Recipient interface {
 	Check(sender transport.NodeID, header Header) error
 	// Stage consumes stream into temporary storage.
 	Stage(header Header, stream io.Reader) (Staged, error)
+	// IsSilent reports whether peer has lately answered nothing, inside or outside a transfer.
+	IsSilent(peer transport.NodeID) bool
 }
 
 // Staged is a received snapshot. Exactly one of its methods is called.
@@ -74,6 +78,7 @@ type Service struct {
 	sendCount int
 	// sendRefusedAt is when TryReserveSend last failed.
 	sendRefusedAt time.Time
+	sending       map[*outgoingTransfer]context.CancelFunc
 	receiving     map[membership.GroupID]*incomingTransfer
 }
 
@@ -82,6 +87,7 @@ type Service struct {
 func NewService(peers *transport.Transport, tasks *concurrent.Group, recipient Recipient, bytesPerSecond int64) *Service {
 	s := &Service{
 		transport: peers, tasks: tasks, recipient: recipient, receiving: map[membership.GroupID]*incomingTransfer{},
+		sending:    map[*outgoingTransfer]context.CancelFunc{},
 		limiter:    rate.NewLimiter(rate.Limit(cmp.Or(bytesPerSecond, defaultBytesPerSecond)), 8*maxChunkBytes),
 		chunkBytes: failpoint.Vary(maxChunkBytes, 4<<10),
 	}
@@ -106,6 +112,11 @@ func (s *Service) TryReserveSend() (release func(), isReserved bool) {
 	defer s.mutex.Unlock()
 	if s.sendCount >= maxConcurrentTransfers {
 		s.sendRefusedAt = time.Now()
+		for transfer, cancel := range s.sending {
+			if s.isCutOff(transfer.node, &transfer.progress) {
+				cancel()
+			}
+		}
 		return nil, false
 	}
 	s.sendCount++
@@ -114,6 +125,17 @@ func (s *Service) TryReserveSend() (release func(), isReserved bool) {
 		defer s.mutex.Unlock()
 		s.sendCount--
 	}, true
+}
+
+// progressClock holds when a transfer began, or last passed a chunk.
+type progressClock struct{ last atomic.Pointer[time.Time] }
+
+func (c *progressClock) recordProgress() { c.last.Store(new(time.Now())) }
+
+// isCutOff reports whether a transfer with peer must yield its slot to one that waits. A partition
+// closes no stream, and a transfer that is merely slow has a peer that answers.
+func (s *Service) isCutOff(peer transport.NodeID, progress *progressClock) bool {
+	return time.Since(*progress.last.Load()) >= contendedResumeTimeout && s.recipient.IsSilent(peer)
 }
 
 // getResumeTimeout returns how long an outgoing transfer may keep its slot without progress.

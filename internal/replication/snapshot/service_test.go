@@ -54,7 +54,10 @@ type testPair struct {
 	connectionBytes  int64
 	sentBytes        atomic.Int64
 	stageError       error
-	delivered        chan []byte
+	isSilent         atomic.Bool
+	// staging, if not nil, blocks Stage until it is closed.
+	staging   chan struct{}
+	delivered chan []byte
 }
 
 type testStaged struct {
@@ -71,7 +74,12 @@ func (s testStaged) Deliver() error {
 
 func (p *testPair) Check(transport.NodeID, Header) error { return nil }
 
+func (p *testPair) IsSilent(transport.NodeID) bool { return p.isSilent.Load() }
+
 func (p *testPair) Stage(_ Header, stream io.Reader) (Staged, error) {
+	if p.staging != nil {
+		<-p.staging
+	}
 	if p.stageError != nil {
 		return nil, p.stageError
 	}
@@ -113,7 +121,7 @@ func startPair(t *testing.T) *testPair {
 		t.Cleanup(transports[i].Close)
 	}
 	t.Cleanup(tasks.Stop)
-	p.sender, p.receiver = NewService(transports[0], tasks, nil, 0), NewService(transports[1], tasks, p, 0)
+	p.sender, p.receiver = NewService(transports[0], tasks, p, 0), NewService(transports[1], tasks, p, 0)
 	go func() { _ = transports[1].Serve() }()
 	return p
 }
@@ -205,6 +213,43 @@ func TestNewTransferReplacesOneThatLostItsSender(t *testing.T) {
 	lost.request.isResumed = true
 	require.ErrorContains(t, lost.openStream(), "has ended")
 	lost.closeStream()
+}
+
+func TestNewTransferReplacesOneWhoseSenderIsCutOff(t *testing.T) {
+	p, source := startPair(t), newTestSource(10)
+	cutOff := &outgoingTransfer{
+		service: p.sender, ctx: t.Context(), node: 2, request: request{transferID: 7, header: testHeader},
+		recentChunks: make([][]byte, 2),
+	}
+	require.NoError(t, cutOff.openStream())
+	defer cutOff.closeStream()
+	p.receiver.mutex.Lock()
+	p.receiver.receiving[testHeader.Group].progress.last.Store(new(time.Now().Add(-contendedResumeTimeout)))
+	p.receiver.mutex.Unlock()
+	for range 2 {
+		require.ErrorContains(t, p.send(t, source), "one per group", "while the sender answers")
+	}
+	p.isSilent.Store(true)
+	require.Eventually(t, func() bool { return p.send(t, source) == nil }, stallTimeout/2, time.Millisecond)
+	require.Equal(t, source.content, <-p.delivered)
+}
+
+func TestTransferToARecipientThatIsCutOffYieldsItsSlot(t *testing.T) {
+	testtier.RequireIntegration(t)
+	p, result := startPair(t), make(chan error, 1)
+	p.staging = make(chan struct{})
+	defer close(p.staging)
+	p.isSilent.Store(true)
+	for range maxConcurrentTransfers {
+		_, isReserved := p.sender.TryReserveSend()
+		require.True(t, isReserved)
+	}
+	go func() { result <- p.send(t, newTestSource(10)) }()
+	require.Eventually(t, func() bool {
+		p.sender.TryReserveSend()
+		return len(result) > 0
+	}, resumeTimeout, 10*time.Millisecond)
+	require.Error(t, <-result)
 }
 
 func TestTransferIsThrottled(t *testing.T) {
