@@ -644,6 +644,8 @@
 - [R404: a copy of many shards expired](R404-copy-of-many-shards-expires.md)
 - [H401: forwarding made every node fail queries while one node could not reach a shard](H401-forwarding-spreads-a-partial-partition.md)
 - [H402: the loss of one zone stopped the shards that were moving a replica](H402-zone-loss-during-a-move.md)
+- [R450: an idle spare caused a false warning, and did not count for `decommission`](R450-idle-spare-counts-as-no-room.md)
+- [R447: a spare of the same size did not take over in a full cluster](R447-spare-waits-beside-full-nodes.md)
 - [H861: a peer that was cut off held a snapshot's slot for 25 s](H861-cut-off-peer-holds-a-snapshot-slot.md)
 - [H860: a short outage during a decommission gave one zone the majority of shards](H860-decommission-during-a-zone-outage.md)
 - [R462: during the upgrade from 0.5.0, Go clients sent every query to their configured endpoints](R462-upgrade-sends-all-reads-to-seeds.md)

@@ -157,8 +157,13 @@ func (p *planner) listIrreplaceableNodes() (names []string) {
 	if len(p.Nodes) <= p.ReplicaCount {
 		return nil
 	}
+	spares, withSpares := p.listIdleSpares(), *p
+	withSpares.eligible = slices.Concat(p.eligible, spares)
 	for _, node := range p.Nodes {
-		if required, available := p.findShortage(func(id NodeID) bool { return id == node.ID }); required > available {
+		if slices.ContainsFunc(spares, func(spare *Node) bool { return spare.Weight >= node.Weight }) {
+			continue
+		}
+		if required, available := withSpares.findShortage(func(id NodeID) bool { return id == node.ID }); required > available {
 			names = append(names, node.Name)
 		}
 	}

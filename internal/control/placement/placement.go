@@ -174,7 +174,7 @@ func (c *Cluster) updateRoles() *planner {
 	if p.updateAwaitedNodes() {
 		p = newPlanner(c)
 	}
-	if p.assignSuccessors() {
+	if p.assignSuccessors() || p.activateSpare() {
 		return c.updateRoles()
 	}
 	return p

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -28,6 +29,45 @@ func (p *planner) assignSuccessors() (hasChanged bool) {
 		}
 	}
 	return hasChanged
+}
+
+// activateSpare puts one spare in the layout, if the other nodes cannot take the replicas of a live node that is
+// decommissioning: they are too few, lack room, or would give a zone a majority.
+func (p *planner) activateSpare() (hasChanged bool) {
+	spares := p.listIdleSpares()
+	if len(spares) == 0 {
+		return false
+	}
+	for _, shard := range p.Shards {
+		index := slices.IndexFunc(shard.Target, func(id NodeID) bool { return p.isDecommissioning(id) && p.nodesByID[id].isLive() })
+		if index < 0 || shard.Copyset == 0 {
+			continue
+		}
+		minorityLimit, leavingZone := max(p.ReplicaCount/2, 1), p.nodesByID[shard.Target[index]].Zone
+		addsZone := func(spare *Node) bool {
+			usableCount := countUsableNodes(p.eligible, minorityLimit)
+			return usableCount < p.ReplicaCount && countUsableNodes(append(slices.Clip(p.eligible), spare), minorityLimit) > usableCount
+		}
+		best := slices.MinFunc(spares, func(a, b *Node) int {
+			return cmp.Or(compareBools(!addsZone(a), !addsZone(b)), compareBools(a.Zone != leavingZone, b.Zone != leavingZone))
+		})
+		required, available := p.findShortage(p.isDecommissioning)
+		if hasChanged = len(p.eligible) < p.ReplicaCount || required > available || addsZone(best); hasChanged {
+			best.Copyset = shard.Copyset
+		}
+		return hasChanged
+	}
+	return false
+}
+
+// listIdleSpares returns the spares that could take replicas now.
+func (p *planner) listIdleSpares() (spares []*Node) {
+	for i := range p.Nodes {
+		if node := &p.Nodes[i]; node.IsSpare && !node.isAbsent() && !node.Decommissioning && !node.Full && !p.isInLayout(node) {
+			spares = append(spares, node)
+		}
+	}
+	return spares
 }
 
 // canSucceed lets a node that has just joined or returned succeed at once.

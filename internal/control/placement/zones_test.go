@@ -157,6 +157,71 @@ func TestSpareWithASlightlyLowerCapacityTakesAllReplicas(t *testing.T) {
 	require.Len(t, s.listShardsOn(spare.ID), 3)
 }
 
+// addSpare returns a spare with the given share of the first node's memory.
+func (s *simulation) addSpare(zones []string, share float64) *Node {
+	s.addNodes(1, zones)
+	spare := &s.Nodes[len(s.Nodes)-1]
+	spare.IsSpare, spare.Weight, spare.Capacity = true, uint64(share*testCapacity), uint64(share*testCapacity)
+	return spare
+}
+
+func TestSpareOfTheSameSizeTakesOverInAFullCluster(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(3, testCapacity)
+	spare := s.addSpare(nil, 1)
+	require.NotContains(t, s.joinWarnings(), "no room")
+	s.Nodes[0].Downtime = time.Hour
+
+	estimated := s.clone()
+	estimated.Nodes[3].Capacity = testCapacity * 99 / 100
+	for range 2 {
+		estimated.Plan()
+		for i := range estimated.Shards {
+			shard := &estimated.Shards[i]
+			shard.Voters = slices.Clone(shard.Target)
+		}
+	}
+	for _, shard := range estimated.Shards {
+		require.Contains(t, shard.Target, spare.ID, "with a lower estimate of its capacity")
+	}
+	s.converge()
+	require.Len(t, s.listShardsOn(spare.ID), 3)
+}
+
+func TestSmallerSpareIsNotOverfilled(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(3, testCapacity)
+	s.addSpare(nil, 0.9)
+	require.Contains(t, s.joinWarnings(), "no room")
+	s.Nodes[0].Downtime = time.Hour
+	s.converge()
+	require.NotEmpty(t, s.listShardsOn(1))
+}
+
+func TestDecommissionUsesASpareOnlyIfItNeedsOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		zones       []string
+		nodeCount   int
+		recordCount float64
+		needsSpare  bool
+	}{
+		"too few nodes":           {nil, 3, 1000, true},
+		"too little room":         {nil, 6, 1.8 * testCapacity, true},
+		"the last node of a zone": {threeZones, 4, 1000, true},
+		"enough other nodes":      {nil, 4, 1000, false},
+		"another node in a zone":  {threeZones, 6, 1000, false},
+	} {
+		s := newSimulation(t, 1, test.zones, test.nodeCount, 3).initialize(test.nodeCount, test.recordCount)
+		s.converge()
+		spare, leaving := s.addSpare([]string{s.findNode(2).Zone}, 1), s.findNode(2)
+		require.Empty(t, s.GetWarnings(), name)
+		require.NoError(t, s.CheckDecommission(leaving.ID), name)
+		leaving.Decommissioning = true
+		s.converge()
+		require.Empty(t, s.listShardsOn(leaving.ID), name)
+		require.Equal(t, test.needsSpare, len(s.listShardsOn(spare.ID)) > 0, name)
+		require.NotContains(t, s.joinWarnings(), "the loss of zone", name)
+	}
+}
+
 func TestSpareTakesALostNodesWholePlace(t *testing.T) {
 	s := newLargeSimulation(t, threeZones, 12)
 	s.addNodes(3, threeZones)
