@@ -75,6 +75,7 @@ func (m *Manager) GetWarnings(reports map[transport.NodeID]*peerpb.NodeReport) [
 			"only %d of the %d metadata voters are live: joins, repairs and purges wait for a majority", len(liveVoters), len(voters)))
 	}
 	for _, warning := range []string{
+		state.DescribeMissingMetadataVoters(reports),
 		m.DescribeUnfinishedCommand(state), m.discoverer.DescribeSuccessor(), m.discoverer.DescribeNewerNode(),
 	} {
 		if warning != "" {

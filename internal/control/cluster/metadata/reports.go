@@ -109,6 +109,20 @@ func FindLeader(replicas []ReportedReplica) (leader transport.NodeID) {
 	return leader
 }
 
+// DescribeMissingMetadataVoters returns a warning while the metadata group has too few voters, because nodes that run
+// have yet to become one. It returns "" otherwise.
+func (s *State) DescribeMissingMetadataVoters(reports map[transport.NodeID]*peerpb.NodeReport) string {
+	voterCount := s.countLiveNodes(s.Metadata.Members, nil)
+	pending := slices.DeleteFunc(slices.Clone(s.Metadata.Target), func(id transport.NodeID) bool {
+		return reports[id] == nil || slices.Contains(s.Metadata.Members, id)
+	})
+	if len(pending) == 0 || voterCount >= len(s.Metadata.Target) {
+		return ""
+	}
+	return fmt.Sprintf("under-replicated metadata, with %d of %d voters until these nodes have caught up: %s",
+		voterCount, len(s.Metadata.Target), strings.Join(s.ListNames(pending), ", "))
+}
+
 // RemoveDrainedNodes ends the decommissioning of nodes that hold no replica.
 func (s *State) RemoveDrainedNodes(reports map[transport.NodeID]*peerpb.NodeReport) {
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(node Node) bool {

@@ -62,3 +62,19 @@ func TestConfigurationOfAnOutdatedSoleVoterIsNotObserved(t *testing.T) {
 	}))
 	require.Equal(t, []transport.NodeID{1, 2}, state.Shards[0].Members)
 }
+
+func TestReplacedMetadataVoterHasAWarningUntilItVotes(t *testing.T) {
+	state := &State{Nodes: []Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}
+	state.Metadata.Target, state.Metadata.Members = []transport.NodeID{1, 2, 3}, []transport.NodeID{1, 2, 3}
+	reports := map[transport.NodeID]*peerpb.NodeReport{1: {}, 2: {}, 4: {}, 5: {}}
+	state.replaceNode(&state.Nodes[2], Node{ID: 4, Name: "n3"})
+	for _, voters := range [][]transport.NodeID{{1, 2, 3}, {1, 2}} {
+		state.Metadata.Members = voters
+		require.Regexp(t, "with 2 of 3 voters .*: n3$", state.DescribeMissingMetadataVoters(reports))
+	}
+	state.Metadata.Members = []transport.NodeID{1, 2, 4}
+	require.Empty(t, state.DescribeMissingMetadataVoters(reports))
+
+	state.Nodes, state.Metadata.Target = append(state.Nodes, Node{ID: 5, Name: "n5"}), []transport.NodeID{1, 2, 5}
+	require.Empty(t, state.DescribeMissingMetadataVoters(reports), "during a move")
+}
