@@ -26,7 +26,6 @@ None was reproduced, and none loses data.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
 - Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
 - With `--replicas 1`, `decommission` of a node whose disk hangs made every node fail `/readyz` until that disk resumed.
-- From reading: a member that reports a higher state version than the metadata leader makes `addPoll` count every other node as hung.
 - From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.

@@ -31,10 +31,7 @@ type outdatedStates map[transport.NodeID]outdatedState
 func (s outdatedStates) addPoll(
 	polled *metadata.State, responses map[transport.NodeID]*peerpb.PollResponse, step time.Duration,
 ) outdatedStates {
-	next, newestVersion := outdatedStates{}, polled.Version
-	for _, response := range responses {
-		newestVersion = max(newestVersion, response.StateVersion)
-	}
+	next := outdatedStates{}
 	for _, node := range polled.Nodes {
 		previous, wasOutdated := s[node.ID]
 		switch response := responses[node.ID]; {
@@ -46,8 +43,22 @@ func (s outdatedStates) addPoll(
 			next[node.ID] = outdatedState{version: previous.version, duration: previous.duration + step}
 		}
 	}
-	next.addNodesBelow(newestVersion, responses, s)
+	next.addNodesBelow(max(polled.Version, findMedianVersion(responses)), responses, s)
 	return next
+}
+
+// findMedianVersion returns the newest state version that half of responses have reached. It shows a poller that its own
+// state is outdated. A higher one may be from a history that the cluster has lost, which no other node can store.
+func findMedianVersion(responses map[transport.NodeID]*peerpb.PollResponse) uint64 {
+	var versions []uint64
+	for _, response := range responses {
+		versions = append(versions, response.StateVersion)
+	}
+	if len(versions) == 0 {
+		return 0
+	}
+	slices.Sort(versions)
+	return versions[len(versions)/2]
 }
 
 // addNodesBelow adds the missing entries of the nodes that have reported a state older than version.

@@ -126,3 +126,19 @@ func TestOnlyANodeThatStaysAtOneOutdatedVersionIsHung(t *testing.T) {
 		}
 	}
 }
+
+func TestOneNodeWithAHigherStateVersionMakesNoOtherHung(t *testing.T) {
+	state := &metadata.State{Version: 100, Nodes: []metadata.Node{{ID: 1}, {ID: 2}, {ID: 3}}}
+	for secondVersion, expectedHungCount := range map[uint64]int{100: 0, 200: 1} {
+		var states outdatedStates
+		for range 3 {
+			states = states.addPoll(state, map[transport.NodeID]*peerpb.PollResponse{
+				1: {StateVersion: 100, Report: &peerpb.NodeReport{}},
+				2: {StateVersion: secondVersion, Report: &peerpb.NodeReport{}},
+				3: {StateVersion: 200, Report: &peerpb.NodeReport{}},
+			}, hungDiskTimeout)
+		}
+		require.Len(t, states, expectedHungCount)
+		require.Equal(t, expectedHungCount == 1, states[1].isHung())
+	}
+}
