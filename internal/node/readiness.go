@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/coordinator"
 	"github.com/lagbound/lagbound/internal/index/builder"
 	"github.com/lagbound/lagbound/internal/replication/membership"
 	"github.com/lagbound/lagbound/internal/shard/dataservice"
@@ -119,11 +120,13 @@ func (n *node) servesMostReplicas() bool {
 	return 2*servingCount >= len(replicas)
 }
 
-// watchRecoveringShards keeps readiness.unservedShard current. It calls no peer while all replicas serve.
-func (n *node) watchRecoveringShards(ctx context.Context, findUnserved func(context.Context, []uint64) uint64) {
+// watchPeers keeps readiness.checkIsolation and readiness.unservedShard current. It calls no peer while
+// frames arrive and all replicas serve.
+func (n *node) watchPeers(ctx context.Context, c *coordinator.Coordinator) {
 	for concurrent.WaitForTick(ctx, peerCheckInterval) {
 		if state, data := n.cluster.GetState(), n.data.Load(); state != nil && n.readiness.hasRecovered.Load() {
-			n.readiness.unservedShard.Store(findUnserved(ctx, n.listRecoveringShards(state, data)))
+			c.DetectIsolation(ctx)
+			n.readiness.unservedShard.Store(c.FindUnservedShard(ctx, n.listRecoveringShards(state, data)))
 		}
 	}
 }

@@ -46,7 +46,21 @@ func (r *Router) GuardIsolation(ctx context.Context) (_ context.Context, stop fu
 	}, nil
 }
 
-// CheckIsolation returns an error if no frame has arrived since a request found this node isolated.
+// DetectIsolation does what a request would, so that a node without requests also finds that it is isolated.
+// It returns at once unless the node has heard from no peer for isolationTimeout.
+func (r *Router) DetectIsolation(ctx context.Context) {
+	if r.transport.GetSilence() <= isolationTimeout {
+		return
+	}
+	ctx, stop, err := r.GuardIsolation(ctx)
+	if err != nil {
+		return
+	}
+	defer stop()
+	concurrent.Sleep(ctx, (isolationProbeCount+2)*isolationProbeInterval)
+}
+
+// CheckIsolation returns an error if no frame has arrived since this node was found isolated.
 func (r *Router) CheckIsolation() error {
 	if r.transport.GetSilence() > max(r.lastIsolation.getAge(), isolationTimeout) && !r.isSoleVoter() {
 		return r.newIsolationError()

@@ -59,6 +59,21 @@ func TestRequestsEndOnlyOnceTheNodeIsIsolated(t *testing.T) {
 	})
 }
 
+func TestNodeWithoutRequestsFindsItsIsolation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := newRingState(3)
+		state.ReplicaCount = 3
+		router := newTestRouter(t, state)
+		router.transport, router.local.server = silentNode{lastFrame: time.Now()}, peerpb.UnimplementedDataServer{}
+		router.lastIsolation.setToNow()
+		router.DetectIsolation(t.Context())
+		time.Sleep(2 * isolationTimeout)
+		require.NoError(t, router.CheckIsolation())
+		router.DetectIsolation(t.Context())
+		require.ErrorContains(t, router.CheckIsolation(), "no other node")
+	})
+}
+
 func TestSoleVoterIsNeverIsolated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state := newRingState(3)
