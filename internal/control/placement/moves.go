@@ -56,7 +56,8 @@ func (p *planner) balanceReplicas() {
 			if isAway != phase.isAway || (isAway && insideCount > 0) != phase.isScattered {
 				continue
 			}
-			if source, destination := p.findBalancingMove(shard, isAway); source != nil && p.canStartMove(shard, destination) {
+			source, destination := p.findBalancingMove(shard, isAway)
+			if source != nil && !destination.MayBeHung && p.canStartMove(shard, destination) {
 				p.moveReplica(shard, source.ID, destination)
 			}
 		}
@@ -146,7 +147,7 @@ func (p *planner) returnLaggingReplicas() {
 			continue
 		}
 		source, destination := p.findMoveFrom(nonServing, shard, true)
-		if source != nil && p.usage[destination.ID].moveCount < maxMovesPerNode {
+		if source != nil && !destination.MayBeHung && p.usage[destination.ID].moveCount < maxMovesPerNode {
 			p.moveReplica(shard, source.ID, destination)
 		}
 	}

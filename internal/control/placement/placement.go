@@ -48,7 +48,7 @@ type Node struct {
 	// Downtime is how long the node has been unreachable, or 0 if it is live.
 	Downtime time.Duration
 	// MayBeHung means that the live node has yet to store the newest state. It soon does so or counts
-	// as down, and balancing and a new metadata target that includes it wait until then.
+	// as down, and a balancing move to it and a new metadata target that includes it wait until then.
 	MayBeHung bool
 	// SpareDiskBytes is the free disk space above the node's reserve, if HasDiskReport.
 	SpareDiskBytes uint64
@@ -159,8 +159,7 @@ func (c *Cluster) Plan() {
 	defer p.readmitSlowNodes(blocked)
 	if hasEnoughNodes {
 		p.splitOversizedShards(blocked)
-		mayBeHung := func(node *Node) bool { return node.MayBeHung }
-		if c.Stable && !slices.ContainsFunc(p.eligible, mayBeHung) && !p.splitForGrowth() {
+		if c.Stable && !p.splitForGrowth() {
 			p.returnLaggingReplicas()
 			p.balanceReplicas()
 		}

@@ -146,6 +146,15 @@ func (s *simulation) stopServing(id NodeID) {
 	}
 }
 
+func TestOnlyMovesToANodeThatMayBeHungWait(t *testing.T) {
+	s := newSimulation(t, 1, nil, 3, 3).initialize(6, 1000)
+	s.addNodes(3, nil)
+	s.findNode(1).MayBeHung, s.findNode(6).MayBeHung = true, true
+	s.converge()
+	require.NotEmpty(t, slices.Concat(s.listShardsOn(4), s.listShardsOn(5)))
+	require.Empty(t, s.listShardsOn(6))
+}
+
 func TestDecommissionDoesNotWaitForADownNode(t *testing.T) {
 	s := newSimulation(t, 1, nil, 5, 3).initialize(10, 1000)
 	s.ReplaceAfter, s.findNode(2).Downtime = time.Hour, time.Minute
