@@ -36,7 +36,7 @@ type readiness struct {
 // checkReady returns nil if the node can answer requests, and another node may be taken down.
 //
 // A node becomes ready once every replica that the cluster assigns to it votes and answers index queries.
-// It then stays ready while a replica is added or falls behind, as long as a peer answers for that shard.
+// It then stays ready while a replica is added, and while a voter falls behind as long as a peer answers for that shard.
 func (n *node) checkReady() error {
 	state, data := n.cluster.GetState(), n.data.Load()
 	if n.isDraining.Load() {
@@ -126,7 +126,11 @@ func (n *node) watchPeers(ctx context.Context, c *coordinator.Coordinator) {
 	for concurrent.WaitForTick(ctx, peerCheckInterval) {
 		if state, data := n.cluster.GetState(), n.data.Load(); state != nil && n.readiness.hasRecovered.Load() {
 			c.DetectIsolation(ctx)
-			n.readiness.unservedShard.Store(c.FindUnservedShard(ctx, n.listRecoveringShards(state, data)))
+			// The destination of a move can do as much for the shard as any other node, and all nodes may be destinations.
+			ids := slices.DeleteFunc(n.listRecoveringShards(state, data), func(id uint64) bool {
+				return n.isAwaitingVote(membership.GroupID(id), *state.FindShard(id))
+			})
+			n.readiness.unservedShard.Store(c.FindUnservedShard(ctx, ids))
 		}
 	}
 }

@@ -644,6 +644,7 @@
 - [R404: a copy of many shards expired](R404-copy-of-many-shards-expires.md)
 - [H401: forwarding made every node fail queries while one node could not reach a shard](H401-forwarding-spreads-a-partial-partition.md)
 - [H402: the loss of one zone stopped the shards that were moving a replica](H402-zone-loss-during-a-move.md)
+- [U41: the destinations of moves became unready when their source failed](U41-destinations-of-a-stuck-move-are-unready.md)
 - [U40: one slow disk and a purge kept new nodes without replicas](U40-slow-disk-delays-all-balancing.md)
 - [U46: a cut-off node without requests stayed ready for the whole lag bound](U46-cut-off-node-stays-ready.md)
 - [U35: one node with a higher state version made all others count as hung](U35-higher-state-version-marks-nodes-as-hung.md)
