@@ -190,21 +190,25 @@ func (n *node) handleSuccessor(peer clusteridentity.Identity) {
 }
 
 // reviewWaiver refuses a resume while the node has a proof. A contact with a successor stops being one
-// once that successor no longer answers, because it may have begun from a copy that an operator has now stopped.
+// once that successor has no process, because it may have begun from a copy that an operator has now stopped.
 func (n *node) reviewWaiver(ctx context.Context) (refusal string) {
-	proof := n.proof.get()
-	peers, _ := n.cluster.GetDiscoverer().IdentifyNodes(ctx, proof.listAddresses()) // An error means no answer.
-	self, isRefused := n.cluster.GetIdentity(), proof.IsRolledBack
-	for _, peer := range peers {
-		isRefused = isRefused || clusteridentity.IsGivenUp(self, peer)
+	if n.cluster.GetState() == nil {
+		return "has not joined a cluster"
 	}
-	if isRefused {
+	// The calls have their own timeouts. A shorter one would not tell a machine that is off from a slow one.
+	ctx, proof := context.WithoutCancel(ctx), n.proof.get()
+	if proof.IsRolledBack || n.cluster.GetDiscoverer().MayHaveSuccessor(ctx, proof.listAddresses()) {
 		return proof.describeWait(n.cluster.GetState(), n.host.GetConfirmationStatus().Awaited)
 	}
-	if witness := n.cluster.GetDiscoverer().FindLaterWitness(ctx); witness != nil {
+	witness, unanswered := n.cluster.GetDiscoverer().FindLaterWitness(ctx)
+	if witness != nil {
 		return fmt.Sprintf("cannot be resumed, because node %[1]s at %[2]s has seen a later state of its data directory; "+
 			"bring back the absent nodes with the same data, or, to give up the later writes, stop %[1]s first",
 			witness.Name, witness.PeerAddress)
+	}
+	if len(unanswered) > 0 {
+		return fmt.Sprintf("cannot be resumed yet, because the node at %.300s is no member that it knows, and has not answered "+
+			"whether it has seen a later state of the data directory; repeat the command, or stop that node first", unanswered[0])
 	}
 	n.proof.isResumed.Store(true)
 	return ""

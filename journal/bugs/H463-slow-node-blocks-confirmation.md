@@ -17,7 +17,7 @@ Each replica now has its own attempt. A round only fixes the witnesses that coun
 
 The advice needs evidence that the witness is absent, which the attempts to open its Raft stream give: no connection, or a refusal of its identity. A connection ends the first at once, and not after its timeout of 2 s.
 A node that is starting, slow or paused accepts the connection. `status` also omits each node that has a report, or that another waiting node finds running.
-After a reboot, a node that binds a wildcard address used to close each connection until it had opened its storage, as a proxy without a backend does. It now tells a Raft stream that it is starting.
+After a reboot, a node that binds a wildcard address used to close each connection until it had opened its storage, as a proxy without a backend does. It now replies that it is starting.
 
 | rejected option | reason |
 |---|---|

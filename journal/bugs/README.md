@@ -708,3 +708,5 @@
 - [R940: the deletion of `reset-*` undid `reset`](R940-deleted-reset-directory-undoes-reset.md)
 - [H941: the backup of a cluster whose change of the language waited for memory did not fit an equal cluster](H941-backup-during-a-language-change-does-not-fit.md)
 - [H944: the replacement of a full node cost it its text index](H944-replaced-node-loses-its-text-index.md)
+- [L942 and W943: guards took a slow node for an absent one](L942-guards-take-a-slow-node-for-an-absent-one.md)
+- [H868: `resume` crashed a node that had no metadata yet](H868-resume-crashes-a-node-without-metadata.md)

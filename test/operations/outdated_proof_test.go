@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -325,6 +326,8 @@ func TestResumeIsRefusedBesideAWitnessThatJoinedLater(t *testing.T) {
 	}
 	resume := []string{"resume", "--without", "n3", "--endpoints", restored[0].GRPCAddress}
 	requireFailure(t, "has seen a later state of its data directory", resume...)
+	require.NoError(t, later.Signal(syscall.SIGSTOP))
+	requireFailure(t, later.PeerAddress+" is no member that it knows, and has not answered", append(resume, "--timeout", "1m")...)
 	c.requireUnavailable(restored[0])
 
 	later.Kill()

@@ -119,6 +119,8 @@ func TestResumeUndoesTheStopForARecoveredCopy(t *testing.T) {
 	c.requireStopped(originals...)
 	resume := []string{"resume", "--without", c.nodes[0].Name, "--endpoints", originals[0].GRPCAddress}
 	requireFailure(t, "stop the copy", resume...)
+	require.NoError(t, copied.Signal(syscall.SIGSTOP))
+	requireFailure(t, "stop the copy", append(resume, "--timeout", "1m")...)
 	copied.Kill()
 	requireSuccess(t, resume...)
 	require.Len(t, c.readVersions("b", 10), 10)

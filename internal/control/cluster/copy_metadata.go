@@ -51,7 +51,7 @@ func (m *Manager) GetStoredKeyFractions() map[transport.NodeID]float64 {
 
 // ExcludeNewerNodes also asks for each newer state, because a slow node may outlast the timeout of discovery.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
-	responses := c.manager.pollNodesWithin(ctx, witnessPollTimeout, nodes, false)
+	responses := c.manager.PollNodesWithin(ctx, witnessPollTimeout, nodes, false)
 	for _, node := range nodes {
 		if responses[node].GetStateVersion() > c.manager.getStateVersion() {
 			c.manager.discoverer.DiscoverMember(ctx, node)

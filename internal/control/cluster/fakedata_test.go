@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -40,6 +41,8 @@ type fakeData struct {
 	frozenReport atomic.Pointer[peerpb.NodeReport]
 
 	buildVersion uint32
+	// isSlow delays each report by more than pollTimeout.
+	isSlow atomic.Bool
 }
 
 // fakeContent is a shard's durable state, and its snapshot.
@@ -178,6 +181,9 @@ func (d *fakeData) stageSnapshot(id uint64, applied membership.AppliedState, str
 }
 
 func (d *fakeData) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+	if d.isSlow.Load() {
+		time.Sleep(2 * pollTimeout)
+	}
 	if report := d.frozenReport.Load(); report != nil {
 		return proto.CloneOf(report), nil // The caller owns the report.
 	}

@@ -110,8 +110,11 @@ func (m *Manager) probeNamesake(ctx context.Context, namesake, joiner metadata.N
 	if m.GetState().IsVacant(namesake.ID) {
 		return false // No process has a vacant ID.
 	}
-	for range probeCount {
-		if len(m.PollNodes(ctx, []transport.NodeID{namesake.ID}, false)) > 0 {
+	ctx, cancel := context.WithTimeout(ctx, probeCount*(pollTimeout+probeInterval))
+	defer cancel()
+	// The first poll may use the connection to a dead machine. A slow namesake has the remaining time for the next.
+	for i, timeout := 0, pollTimeout; i < probeCount; i, timeout = i+1, discovery.GuardTimeout {
+		if len(m.PollNodesWithin(ctx, timeout, []transport.NodeID{namesake.ID}, false)) > 0 {
 			return true
 		}
 		if namesake.PeerAddress == joiner.PeerAddress &&

@@ -147,10 +147,11 @@ func listNodeWarnings(name string, report *peerpb.NodeReport) (warnings []string
 func (m *Manager) PollNodes(
 	ctx context.Context, ids []transport.NodeID, asLeader bool,
 ) map[transport.NodeID]*peerpb.PollResponse {
-	return m.pollNodesWithin(ctx, pollTimeout, ids, asLeader)
+	return m.PollNodesWithin(ctx, pollTimeout, ids, asLeader)
 }
 
-func (m *Manager) pollNodesWithin(
+// PollNodesWithin is PollNodes with another timeout.
+func (m *Manager) PollNodesWithin(
 	ctx context.Context, timeout time.Duration, ids []transport.NodeID, asLeader bool,
 ) map[transport.NodeID]*peerpb.PollResponse {
 	request := &peerpb.PollRequest{PostponingNodes: m.listPostponingNodes()}

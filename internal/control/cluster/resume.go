@@ -8,12 +8,14 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-const resumeTimeout = 3 * time.Second
+// resumeTimeout covers a recipient's two rounds of calls to the nodes that may refuse the waiver.
+const resumeTimeout = 2*discovery.GuardTimeout + time.Second
 
 // Resume lets the running process of every node take part without the confirmation of the nodes in request.
 // It needs no metadata leader, and stores nothing, so that no copy of a data directory inherits it.

@@ -14,8 +14,8 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// trustedDiskTicks is how long a node is awaited with ConfirmationConfig.TrustsDisk.
-const trustedDiskTicks = 60
+// With ConfirmationConfig.TrustsDisk, an absent node is awaited for trustedDiskTicks, and a running one for runningWitnessTicks.
+const trustedDiskTicks, runningWitnessTicks = 60, 200
 
 // CopyMetadata is the node's copy of the cluster's metadata. It names the witnesses
 // that an outdated log is too old to know.
@@ -54,7 +54,7 @@ type ConfirmationConfig struct {
 	GetStoredKeyFractions func() map[transport.NodeID]float64
 	// ReviewWaiver, which may be nil, returns why a waiver by a peer's call or by TrustsDisk is refused, or "".
 	ReviewWaiver func(context.Context) (refusal string)
-	// TrustsDisk waives each node that has been awaited for trustedDiskTicks, and lets a sole voter confirm itself.
+	// TrustsDisk waives each node that has been awaited for long enough, and lets a sole voter confirm itself.
 	TrustsDisk bool
 	// OnConfirmed is called once every replica has durably reached its vote floor. Its error stops the host.
 	OnConfirmed func() error
@@ -320,8 +320,11 @@ func (h *Host) runFloorFetches(ctx context.Context) {
 func (h *Host) runWaiverTimeout(ctx context.Context) {
 	awaitedTicks := map[transport.NodeID]int{}
 	for h.confirmation.isPending.Load() && concurrent.Sleep(ctx, h.config.TickInterval) {
-		overdue := slices.DeleteFunc(h.GetConfirmationStatus().Awaited, func(node transport.NodeID) bool {
-			awaitedTicks[node]++
+		status := h.GetConfirmationStatus()
+		overdue := slices.DeleteFunc(status.Awaited, func(node transport.NodeID) bool {
+			if awaitedTicks[node]++; slices.Contains(status.Running, node) {
+				return awaitedTicks[node] < runningWitnessTicks
+			}
 			return awaitedTicks[node] < trustedDiskTicks
 		})
 		if len(overdue) == 0 {

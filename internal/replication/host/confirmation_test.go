@@ -278,6 +278,18 @@ func TestTrustedDiskContinuesWithoutAnAbsentVoter(t *testing.T) {
 	c.requireAgreement([]nodeID{2, 3}, "value", "later")
 }
 
+func TestTrustedDiskWaitsLongerForARunningVoter(t *testing.T) {
+	testtier.RequireIntegration(t)
+	c := startCluster(t, threeNodes...)
+	c.write("value")
+	c.crash(3)
+	c.copiedNodes, c.confirmation.TrustsDisk, c.copyMetadata.unansweredNode = []nodeID{3}, true, 1
+	startedAt := time.Now()
+	c.start(3)
+	c.waitUntilConfirmed(3)
+	require.GreaterOrEqual(t, time.Since(startedAt), runningWitnessTicks*testTick)
+}
+
 // Without ticks, nothing but StoreEpoch makes a witness sync.
 func TestWitnessesStoreTheEpochBeforeTheyConfirm(t *testing.T) {
 	c := newCluster(t)

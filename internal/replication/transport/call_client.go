@@ -201,7 +201,11 @@ func newConnectionError(err error) error {
 	if _, ok := status.FromError(err); ok {
 		return err
 	}
-	return status.Errorf(codes.Unavailable, "the peer connection failed: %v", err)
+	converted := status.Errorf(codes.Unavailable, "the peer connection failed: %v", err)
+	if IsUnanswered(err) {
+		return unansweredError{converted}
+	}
+	return converted
 }
 
 // findCallClient starts to connect if necessary.

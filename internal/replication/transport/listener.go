@@ -139,10 +139,6 @@ func (t *Transport) serveStream(base *socket, timeout *time.Timer) error {
 		return err
 	}
 	if !t.isServing.Load() {
-		// A caller would take a refusal for that of another node, so it gets none.
-		if name == callStreamName {
-			return errStarting
-		}
 		defer stream.WaitUntilDrained()
 		return errors.Join(errStarting, stream.Send(nil, []byte(errStarting.Error())))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
@@ -12,6 +13,18 @@ import (
 type dialError struct{ error }
 
 func (e dialError) Unwrap() error { return e.error }
+
+// unansweredError is the status of a call whose connection has found a process that is starting, slow or paused.
+type unansweredError struct{ error }
+
+func (e unansweredError) GRPCStatus() *status.Status { return status.Convert(e.error) }
+
+// IsUnanswered reports whether a call or a Stream has failed without showing that its recipient is absent.
+func IsUnanswered(err error) bool {
+	code := status.Code(err)
+	return errors.Is(err, errNoReply) || errors.Is(err, errStarting) || errors.As(err, &unansweredError{}) ||
+		code == codes.DeadlineExceeded || code == codes.Canceled
+}
 
 type connectHookKey struct{}
 
@@ -30,7 +43,7 @@ func (m *PresenceMonitor) OpenStream(ctx context.Context, t *Transport, node Nod
 		m.isUnreachable.Store(true)
 		m.isRefused.Store(false)
 	default:
-		m.isRefused.Store(err != nil && !errors.Is(err, errNoReply) && status.Convert(err).Message() != errStarting.Error())
+		m.isRefused.Store(err != nil && !IsUnanswered(err))
 	}
 	return stream, err
 }

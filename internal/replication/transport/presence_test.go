@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -54,6 +57,10 @@ func TestOnlyANodeWithoutAProcessIsAbsent(t *testing.T) {
 		}
 		require.False(t, monitor.IsAbsent(), "before the first attempt")
 		require.True(t, checkAbsent(), "without a process")
+		sendCall := func() error {
+			return caller.GetConnectionByAddress("peer").Invoke(t.Context(), "method", &emptypb.Empty{}, &emptypb.Empty{})
+		}
+		require.False(t, transport.IsUnanswered(sendCall()))
 
 		isListening = true
 		isAbsent := make(chan bool)
@@ -61,10 +68,14 @@ func TestOnlyANodeWithoutAProcessIsAbsent(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		require.False(t, monitor.IsAbsent(), "once a paused process has a connection")
 		require.False(t, <-isAbsent, "after the timeout of a paused process")
+		require.True(t, transport.IsUnanswered(sendCall()))
 
 		peer := newPeer(2)
 		peer.StartAccepting()
 		require.False(t, checkAbsent(), "during the start")
+		err := sendCall()
+		require.True(t, transport.IsUnanswered(err) && transport.WasNotSent(err), "%v", err)
+		require.Equal(t, codes.Unavailable, status.Code(err))
 		require.Equal(t, transport.Absent, caller.ProbeAddress(t.Context(), 2, "peer"), "a starting node probes itself")
 		go peer.Serve() //nolint:errcheck // A failure fails the next check.
 		synctest.Wait()

@@ -239,6 +239,9 @@ func sendHello(stream *Stream, header, name string) error {
 		return err
 	}
 	return stream.Receive(func(refusal []byte) error {
+		if string(refusal) == errStarting.Error() {
+			return errStarting
+		}
 		if len(refusal) > 0 {
 			return status.Error(codes.FailedPrecondition, string(refusal))
 		}

@@ -18,7 +18,7 @@ type inspection struct {
 
 // inspectAddress reaches a node of any cluster, which does not learn this one's address.
 func (d *Discoverer) inspectAddress(ctx context.Context, address string) (inspection, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, GuardTimeout)
 	defer cancel()
 	response, err := d.getAnonymousClient(address).Discover(ctx, &peerpb.DiscoverRequest{})
 	result := inspection{node: metadata.NewNode(response.GetNode()), incarnationID: response.GetIncarnationId()}
@@ -32,7 +32,7 @@ func (d *Discoverer) inspectAddress(ctx context.Context, address string) (inspec
 // which is from an outdated disk. Otherwise it returns stored. It adopts none, and works after the Raft host has failed.
 func (d *Discoverer) FetchNewestState(ctx context.Context, stored *metadata.State) *metadata.State {
 	var newest *metadata.State
-	peers, _ := concurrent.CallInParallel(ctx, callTimeout, d.config.Transport.ListAddresses(),
+	peers, _ := concurrent.CallInParallel(ctx, GuardTimeout, d.config.Transport.ListAddresses(),
 		d.inspectAddress) // Some may be down.
 	for _, peer := range peers {
 		if peer.state != nil && peer.incarnationID == d.member.GetIdentity().Incarnation.ID &&

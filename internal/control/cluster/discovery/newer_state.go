@@ -76,32 +76,46 @@ func (d *Discoverer) DescribeNewerNode() string {
 	return contact.describe()
 }
 
-// ProbeNewerNode is DescribeNewerNode for a node that answers now.
+// discoverUnknownNodes contacts the addresses that are no members, which the discovery loop only samples, with a
+// short timeout. It returns those that have called this node in its incarnation, and now leave the call unanswered.
+func (d *Discoverer) discoverUnknownNodes(ctx context.Context) (unansweredCallers []string) {
+	members, callers := []string{d.config.Self.PeerAddress}, d.config.Transport.ListAddresses()
+	for _, node := range d.member.GetState().Nodes {
+		members = append(members, node.PeerAddress, d.config.Transport.GetAddress(node.ID))
+	}
+	unknown := slices.DeleteFunc(append(d.addresses.listAddresses(), callers...), func(address string) bool {
+		return slices.Contains(members, address)
+	})
+	_, unanswered := callGuards(ctx, unknown, d.callDiscover)
+	return slices.DeleteFunc(unanswered, func(address string) bool { return !slices.Contains(callers, address) })
+}
+
+// ProbeNewerNode is DescribeNewerNode for a node whose process runs now. A paused node that has never
+// offered its state may be one of the lost nodes, so it is ignored.
 func (d *Discoverer) ProbeNewerNode(ctx context.Context) string {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	d.discoverUnknownNodes(ctx)
 	contact := d.findNewerNode()
-	if contact == nil || d.config.Transport.ProbeAddress(ctx, contact.node.ID, contact.node.PeerAddress) != transport.Running {
+	if contact == nil {
+		return ""
+	}
+	presence := d.config.Transport.ProbeAddress(ctx, contact.node.ID, contact.node.PeerAddress)
+	if presence != transport.Running && presence != transport.Silent {
 		return ""
 	}
 	return contact.describe()
 }
 
-// FindLaterWitness returns a running node that this one does not know, and that remembers a stamp
-// which the Raft log lacks, or nil. Such a node proves a rollback, although the host ignores it.
-func (d *Discoverer) FindLaterWitness(ctx context.Context) *metadata.Node {
-	// The discovery loop only samples the unknown nodes that have called, and may have stopped.
-	members := append(d.listMemberAddresses(), d.config.Self.PeerAddress)
-	d.discoverNodes(ctx, slices.DeleteFunc(d.addresses.listAddresses(), func(address string) bool {
-		return slices.Contains(members, address)
-	}))
+// FindLaterWitness returns a running node that this one does not know, and that remembers a stamp which the Raft log
+// lacks, or nil. Such a node proves a rollback, although the host ignores it. unanswered are the addresses that may be one.
+func (d *Discoverer) FindLaterWitness(ctx context.Context) (witness *metadata.Node, unanswered []string) {
+	unanswered = d.discoverUnknownNodes(ctx)
 	contact := d.findNewerNode()
 	if contact == nil {
-		return nil
+		return nil, unanswered
 	}
 	var addresses []string
 	for _, node := range contact.laterMembers {
-		if node.PeerAddress != "" {
+		if node.PeerAddress != "" && !slices.Contains(unanswered, node.PeerAddress) {
 			addresses = append(addresses, node.PeerAddress)
 		}
 	}
@@ -109,9 +123,10 @@ func (d *Discoverer) FindLaterWitness(ctx context.Context) *metadata.Node {
 		connection := d.config.Transport.GetForeignConnection(address, d.member.GetIdentity().Incarnation.ID)
 		response, err := peerpb.NewRecoveryClient(connection).InspectSurvivor(ctx, &peerpb.InspectSurvivorRequest{})
 		stamp := response.GetWitnessedStamps()[uint64(d.config.Self.ID)]
-		witness := d.member.GetHost().GetWitness()
-		return stamp != nil && !witness.ContainsStamp(lineage.Stamp{Epoch: stamp.Epoch, Counter: stamp.Counter}), err
+		log := d.member.GetHost().GetWitness()
+		return stamp != nil && !log.ContainsStamp(lineage.Stamp{Epoch: stamp.Epoch, Counter: stamp.Counter}), err
 	}
-	isWitness, _ := concurrent.CallInParallel(ctx, callTimeout, addresses, hasLaterStamp) // An error means no answer.
-	return metadata.FindElement(contact.laterMembers, func(node *metadata.Node) bool { return isWitness[node.PeerAddress] })
+	isWitness, uninspected := callGuards(ctx, addresses, hasLaterStamp)
+	witness = metadata.FindElement(contact.laterMembers, func(node *metadata.Node) bool { return isWitness[node.PeerAddress] })
+	return witness, append(unanswered, uninspected...)
 }

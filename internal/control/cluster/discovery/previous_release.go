@@ -131,7 +131,7 @@ func (d *Discoverer) FindEarlierReleaseNodes(ctx context.Context, addresses []st
 		client := peerpb.NewClusterClient(d.config.Transport.GetPreviousReleaseConnection(address))
 		return client.Discover(ctx, &peerpb.DiscoverRequest{})
 	}
-	responses, _ := concurrent.CallInParallel(ctx, identifyTimeout, addresses, discover) // Most are down or upgraded.
+	responses, _ := concurrent.CallInParallel(ctx, GuardTimeout, addresses, discover) // Most are down or upgraded.
 	for _, response := range responses {
 		node := metadata.NewNode(response.Node)
 		if node.BuildVersion < version.Current && response.ClusterId == d.member.GetState().ClusterID {

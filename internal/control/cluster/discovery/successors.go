@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	identifyTimeout = 2 * time.Second
 	// A member looks for other incarnations once in this many poll intervals.
 	successorPollCount = 3
 	// A successor is reported for this many poll intervals after the last contact.
@@ -68,7 +67,18 @@ func (d *Discoverer) selectUnverifiedAddresses(round int) []string {
 // IdentifyNodes exchanges identities with the members of any incarnation at addresses, and returns theirs.
 func (d *Discoverer) IdentifyNodes(ctx context.Context, addresses []string) (map[string]identity.Identity, error) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	return concurrent.CallInParallel(ctx, identifyTimeout, addresses, d.identifyNode)
+	return concurrent.CallInParallel(ctx, GuardTimeout, addresses, d.identifyNode)
+}
+
+// MayHaveSuccessor reports whether a successor answers at one of addresses, or a process there has not answered.
+func (d *Discoverer) MayHaveSuccessor(ctx context.Context, addresses []string) bool {
+	peers, unanswered := callGuards(ctx, addresses, d.identifyNode)
+	for _, peer := range peers {
+		if identity.IsGivenUp(d.member.GetIdentity(), peer) {
+			return true
+		}
+	}
+	return len(unanswered) > 0
 }
 
 func (d *Discoverer) identifyNode(ctx context.Context, address string) (identity.Identity, error) {

@@ -30,6 +30,9 @@ type Member interface {
 	EnterIncarnation(ctx context.Context, previousID uint64, transition identity.Transition) error
 	DescribeUnfinishedCommand(state *metadata.State) string
 	PollNodes(ctx context.Context, ids []transport.NodeID, asLeader bool) map[transport.NodeID]*peerpb.PollResponse
+	PollNodesWithin(
+		ctx context.Context, timeout time.Duration, ids []transport.NodeID, asLeader bool,
+	) map[transport.NodeID]*peerpb.PollResponse
 }
 
 // Config configures a Recoverer. cluster.Config describes the fields that it shares.

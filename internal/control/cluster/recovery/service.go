@@ -12,6 +12,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/lineage"
+	"github.com/lagbound/lagbound/internal/control/cluster/discovery"
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/host"
@@ -67,7 +68,7 @@ func (c *Recoverer) serveInspectSurvivor(
 		return nil, metadata.NewUninitializedError()
 	}
 	unbanned := slices.DeleteFunc(transport.ConvertIDs[transport.NodeID](request.LostNodes), c.member.GetHost().IsBanned)
-	responsive := slices.Collect(maps.Keys(c.member.PollNodes(ctx, unbanned, false)))
+	responsive := slices.Collect(maps.Keys(c.member.PollNodesWithin(ctx, discovery.GuardTimeout, unbanned, false)))
 	response := &peerpb.InspectSurvivorResponse{
 		ResponsiveNodes: transport.ConvertIDs[uint64](responsive), HasBanned: len(unbanned) == 0,
 		LoggedFieldTypes: map[uint32]uint32{}, ListsFields: true,
