@@ -78,8 +78,10 @@ func (c *cluster) failZone(zone string) {
 	lost := c.listMembersInZone(zone)
 	c.logEvent("FAULT zone %s fails: %v", zone, lost)
 	defer applyToEach(lost, chooseOne(killNode, isolateNode))()
-	c.RequireProgress(c.listMembers(lost...))
-	c.requireMetadataProgress(c.listMembers(lost...))
+	// A leaving node may exit at any time.
+	running := slices.DeleteFunc(c.listMembers(lost...), func(m *machine) bool { return m.isLeaving })
+	c.RequireProgress(running)
+	c.requireMetadataProgress(running)
 }
 
 // requireMetadataProgress needs a commit of the metadata group, or its read barrier.
