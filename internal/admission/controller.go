@@ -29,8 +29,6 @@ type Controller struct {
 	slowStart  slowStart
 	saturation saturation
 	readDelay  readDelayLimit
-	// uncommitted is that of the LeaderState of the call in progress.
-	uncommitted uncommittedWrites
 	// sharedFreeWeight is what the shard has added to sharedWindow, which may be nil.
 	sharedWindow     *SharedWindow
 	sharedFreeWeight int64
@@ -49,7 +47,6 @@ type Controller struct {
 
 // Update replaces the reports of the shard's replicas, of which voterCount are voters.
 func (c *Controller) Update(now time.Time, leader LeaderState, reports []Report, voterCount int) {
-	c.uncommitted = newUncommittedWrites(leader)
 	previousRecordLimit := c.policy.Memory.RecordLimit
 	c.policy = newPolicy(reports, voterCount)
 	if c.policy.Memory.RecordLimit == 0 {
@@ -72,7 +69,6 @@ func (c *Controller) GetPolicy() *Policy { return &c.policy }
 // overshoot a limit on work by its own weight, so that large ones are not starved, unless the
 // SharedWindow is full. The limits on memory and disk are exact instead.
 func (c *Controller) Decide(now time.Time, leader LeaderState, request Request) Decision {
-	c.uncommitted = newUncommittedWrites(leader)
 	if request.precedingWeight > 0 && request.Weight > 0 && c.policy.HasServingReplica {
 		return c.applyRules(now, leader, request, false) // It cannot be admitted.
 	}

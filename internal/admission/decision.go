@@ -24,8 +24,6 @@ type LeaderState struct {
 	Pending Cost
 	// ApplyRate is the weight per second that the leader can apply.
 	ApplyRate float64
-	// SyncDuration is how long a log write now takes on the slowest of the leader's node and its peers.
-	SyncDuration time.Duration
 	// LastRead is when the node last served a read.
 	LastRead time.Time
 	LagBound time.Duration
@@ -36,7 +34,7 @@ type LeaderState struct {
 func (s LeaderState) getAdmittedWeight() uint64 { return s.AppliedWeight + s.Pending.Weight }
 
 func (s LeaderState) exceedsApplyBacklog(limit time.Duration) bool {
-	return float64(s.Pending.Weight) > s.ApplyRate*(limit+min(s.SyncDuration, limit)).Seconds()
+	return float64(s.Pending.Weight) > s.ApplyRate*limit.Seconds()
 }
 
 // Action is what the leader must do with a request.

@@ -189,7 +189,7 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 
 func (r *Replica) getLeaderStateLocked() admission.LeaderState {
 	return admission.LeaderState{
-		AppliedWeight: r.GetState().Weight, Pending: r.proposer.pendingCost, SyncDuration: r.set.config.Host.GetLongestSync(),
+		AppliedWeight: r.GetState().Weight, Pending: r.proposer.pendingCost,
 		ApplyRate: r.GetApplyRate(), LastRead: *r.set.lastRead.Load(), LagBound: r.set.config.LagBound,
 	}
 }

@@ -53,11 +53,6 @@ func (h *Host) GetSlowCause() slowness.Cause {
 	return cause
 }
 
-// GetLongestSync is slowness.Detector.GetLongestSync, rounded down to ticks.
-func (h *Host) GetLongestSync() time.Duration {
-	return time.Duration(h.slowness.longestSyncTicks.Load()) * h.config.TickInterval
-}
-
 func (h *Host) getSilentNodes() []transport.NodeID {
 	nodes, _ := h.slowness.silentNodes.Load().([]transport.NodeID)
 	return nodes
