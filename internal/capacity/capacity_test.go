@@ -68,7 +68,7 @@ func TestLimitsNeverOfferMoreThanTheBudget(t *testing.T) {
 		require.Greater(t, computeUsedBytes(limits.RecordCapacity+1)+reserveBytes, model.BudgetBytes)
 		require.LessOrEqual(t, computeUsedBytes(model.RowCount)+limits.KeywordBytesAvailable, model.BudgetBytes)
 
-		restore, shard := model.ComputeRestoreLimits(), limits.ComputeShardLimits(0.25, false, 0)
+		restore, shard := model.ComputeRestoreLimits(withheldBytes), limits.ComputeShardLimits(0.25, false, 0)
 		require.Greater(t, restore.RecordCapacity, limits.RecordCapacity)
 		require.Greater(t, restore.KeywordBytesAvailable, limits.KeywordBytesAvailable)
 		require.LessOrEqual(t, computeUsedBytes(4*int(shard.RecordLimit))+4*int64(shard.KeywordBytes), model.BudgetBytes)
@@ -103,4 +103,12 @@ func TestRestoreLimitAllowsUnevenShardsWithinTheNodeCapacity(t *testing.T) {
 	require.InDelta(t, 1050, computeRestoreLimit(900, 2000), 0.01)
 	require.InDelta(t, 950, computeRestoreLimit(900, 950), 0.01)
 	require.Zero(t, computeRestoreLimit(900, -10))
+}
+
+func TestRestoreLeavesTheWithheldMemory(t *testing.T) {
+	const withheldBytes = budgetBytes / 4
+	model := newModel(1000, newGraphFootprint(false))
+	whole, reduced := model.ComputeRestoreLimits(0), model.ComputeRestoreLimits(withheldBytes)
+	require.InEpsilon(t, 0.75, float64(reduced.RecordCapacity)/float64(whole.RecordCapacity), 0.02)
+	require.LessOrEqual(t, reduced.KeywordBytesAvailable, whole.KeywordBytesAvailable-withheldBytes)
 }

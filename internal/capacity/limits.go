@@ -68,15 +68,15 @@ func (m *Model) computePresentLimits(withheldBytes int64) Limits {
 // ComputeRestoreLimits returns higher limits than ComputeLimits, so that the backup of a full node fits on a node of
 // the same size. They reserve no memory for caches, and none for a rebuild, because a backup is in key order.
 // A restore creates no tombstones, so it may also use the size of the value reserve, or restoreLoanPercent of the
-// budget, of their memory, up to half of it.
-func (m *Model) ComputeRestoreLimits() Limits {
-	limits := m.computePresentLimits(0)
+// budget, of their memory, up to half of it. They too leave withheldBytes unused.
+func (m *Model) ComputeRestoreLimits(withheldBytes int64) Limits {
+	limits := m.computePresentLimits(withheldBytes)
 	count := max(m.RowCount, limits.RecordCapacity)
 	slackBytes := m.estimateCompactBytes(count) - m.sumArrayBytes(count, count)
 	loanBytes := min(max(limits.KeywordReserveBytes, m.BudgetBytes*restoreLoanPercent/100), slackBytes/2)
 	_, freeBytes := m.sumValueBytes()
-	limits.RecordCapacity = max(1, m.ComputeRecordCapacity(NoCaches, min(0, limits.KeywordReserveBytes-loanBytes)))
-	limits.KeywordBytesAvailable = freeBytes + max(0, m.ComputeUnassignedBytes(NoCaches)+loanBytes)
+	limits.RecordCapacity = max(1, m.ComputeRecordCapacity(NoCaches, withheldBytes+min(0, limits.KeywordReserveBytes-loanBytes)))
+	limits.KeywordBytesAvailable = freeBytes + max(0, m.ComputeUnassignedBytes(NoCaches)+loanBytes-withheldBytes)
 	return limits
 }
 

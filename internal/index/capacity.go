@@ -48,8 +48,10 @@ func (x *Index) GetStatsWithoutLimits() Stats {
 	return x.readStats(func(*capacity.Model) capacity.Limits { return capacity.Limits{} })
 }
 
-// GetRestoreStats is GetStats with the higher limits of an index that loads a backup.
-func (x *Index) GetRestoreStats() Stats { return x.readStats((*capacity.Model).ComputeRestoreLimits) }
+// GetRestoreStats is GetStatsLeaving with the higher limits of an index that loads a backup.
+func (x *Index) GetRestoreStats(withheldBytes int64) Stats {
+	return x.readStats(func(model *capacity.Model) capacity.Limits { return model.ComputeRestoreLimits(withheldBytes) })
+}
 
 func (x *Index) readStats(computeLimits func(*capacity.Model) capacity.Limits) (stats Stats) {
 	_ = x.rows.RunShortRead(func() error {
@@ -134,7 +136,7 @@ func (x *Index) EstimateFieldBytes(fieldType record.FieldType) (size int64, err 
 type PeerLoad struct {
 	BudgetBytes int64
 	RecordCount int
-	// WithheldBytes is the argument of GetStatsLeaving. A restore may use them.
+	// WithheldBytes is the argument of GetStatsLeaving.
 	WithheldBytes int64
 	// RowRatio is RecordCount divided by the number of records whose keywords this index holds.
 	RowRatio float64
@@ -159,7 +161,7 @@ func (x *Index) EstimatePeerStats(load PeerLoad) (stats Stats) {
 			model.Footprints = append(model.Footprints, structure.EstimateFootprint(peer))
 		}
 		if stats.RowCount = load.RecordCount; load.IsRestoring {
-			stats.Limits = model.ComputeRestoreLimits()
+			stats.Limits = model.ComputeRestoreLimits(load.WithheldBytes)
 		} else {
 			stats.Limits = model.ComputeLimits(load.WithheldBytes)
 		}

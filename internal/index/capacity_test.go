@@ -29,7 +29,7 @@ func TestRestoreHasTheCapacityOfRelease030(t *testing.T) {
 		config.PostponesConversion = newPostponement()
 		x := newIndex(t, config)
 		require.Less(t, x.GetStats().RecordCapacity, test.expectedCapacity, "%+v", test)
-		require.GreaterOrEqual(t, x.GetRestoreStats().RecordCapacity, test.expectedCapacity, "%+v", test)
+		require.GreaterOrEqual(t, x.GetRestoreStats(0).RecordCapacity, test.expectedCapacity, "%+v", test)
 	}
 }
 
@@ -63,7 +63,7 @@ func TestIndexThatKeywordsFillOffersNoMissingMemoryAndHasACapacity(t *testing.T)
 	config.Schema, err = record.NewSchema(64, vector.Cosine, map[string]string{"tags": "keyword_list"})
 	require.NoError(t, err)
 	x := newIndex(t, config)
-	for number := 0; x.GetRestoreStats().KeywordBytesAvailable >= 128<<10; number++ {
+	for number := 0; x.GetRestoreStats(0).KeywordBytesAvailable >= 128<<10; number++ {
 		var keywords []string
 		for i := range record.MaxListLength {
 			keywords = append(keywords, fmt.Sprintf("%200d %d", number, i))

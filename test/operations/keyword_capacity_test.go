@@ -164,19 +164,23 @@ func TestWritesLeaveASmallerNodeTheMemoryOfAFieldThatItMissed(t *testing.T) {
 }
 
 func TestRecordCapacityLeavesMemoryToManyReplicas(t *testing.T) {
-	measureCapacity := func(shardCount uint32) (capacity uint64) {
-		c := newCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: 512 << 20})
+	measureCapacity := func(memoryLimit int64, shardCount uint32) (capacity uint64) {
+		c := newCluster(t, localcluster.Config{NodeCount: 1, MemoryLimit: memoryLimit})
 		require.NoError(t, c.StartNodes())
 		_, err := c.Init(newContext(t), &lagboundv1.InitRequest{Shards: shardCount, Replicas: 1})
 		require.NoError(t, err)
 		waitUntil(t, func(t *assert.CollectT) {
 			status, err := c.client.Status(c.t.Context(), &lagboundv1.StatusRequest{})
 			require.NoError(t, err)
+			for _, shard := range status.GetShards() {
+				require.NotEmpty(t, shard.GetLeader(), "the report must count every replica")
+			}
 			capacity = status.GetNodes()[0].GetRecordCapacity()
 			require.Positive(t, capacity)
 		})
 		return capacity
 	}
-	// 512 replicas take 12 MiB, of which 6 come from the 383 MiB of the records.
-	require.InDelta(t, 1-6.0/383, float64(measureCapacity(512))/float64(measureCapacity(1)), 0.008)
+	// 640 replicas take 15 MiB, of which 3 come from the 28 MiB of the records. About 4 of those are a fixed cost.
+	require.InDelta(t, 1-3.0/24, float64(measureCapacity(128<<20, 640))/float64(measureCapacity(128<<20, 1)), 0.03)
+	require.InEpsilon(t, measureCapacity(512<<20, 1), measureCapacity(512<<20, 640), 0.002)
 }

@@ -87,10 +87,11 @@ func NewPlan(limit int64) (Plan, error) {
 // a collection ends. A small heap has the least room for them. See journal/memory-overshoot.md.
 func computeOvershootBytes(limit int64) int64 { return interpolateBytes(limit, 20, 6) }
 
-// ComputeReplicaBytes returns the part of Plan.Records that writes must leave to replicaCount replicas.
-// No budget covers their heap, so it is what they take beyond the allowance for overshoot.
+// ComputeReplicaBytes returns the part of Plan.Records that writes must leave to replicaCount replicas, for the
+// governor to lend. The Go runtime has room for 512 replicas at MinLimit, and for 1,024 from referenceLimit on.
+// See journal/replica-memory.md.
 func ComputeReplicaBytes(limit int64, replicaCount int) int64 {
-	return max(int64(replicaCount)*replicaBytes-computeOvershootBytes(max(limit, MinLimit)), 0)
+	return max(int64(replicaCount)*replicaBytes-interpolateBytes(max(limit, MinLimit), 12, 24), 0)
 }
 
 // interpolateBytes is linear in limit from minMebibytes at MinLimit to

@@ -187,10 +187,10 @@ func (b *Builder) GetIndexStatsLeaving(withheldBytes int64) index.Stats {
 	return index.Stats{}
 }
 
-// GetRestoreStats is GetIndexStats with the limits for the records of a backup.
-func (b *Builder) GetRestoreStats() index.Stats {
+// GetRestoreStats is GetIndexStatsLeaving with the limits for the records of a backup.
+func (b *Builder) GetRestoreStats(withheldBytes int64) index.Stats {
 	if current := b.run.Load(); current != nil {
-		return current.index.GetRestoreStats()
+		return current.index.GetRestoreStats(withheldBytes)
 	}
 	return index.Stats{}
 }

@@ -43,7 +43,7 @@ func checkRebuild(t *testing.T, subject Subject) {
 			require.NoError(t, rebuilt.index.Apply(batch), "groups of %d", groupLength)
 		}
 		rebuiltCapacity := rebuilt.index.GetStats().RecordCapacity
-		require.GreaterOrEqual(t, rebuilt.index.GetRestoreStats().RecordCapacity, stats.RowCount, "groups of %d", groupLength)
+		require.GreaterOrEqual(t, rebuilt.index.GetRestoreStats(0).RecordCapacity, stats.RowCount, "groups of %d", groupLength)
 		require.Zero(t, rebuilt.index.GetStats().ExcessBytes, "groups of %d", groupLength)
 		// RecordCapacity counts further records without values, so it magnifies a difference in bytes.
 		maxDifference := float64(budgetBytes / 50 / stats.RowBytes)

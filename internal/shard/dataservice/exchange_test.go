@@ -70,7 +70,7 @@ func TestMemoryLimitsOfAMemberFollowTheCurrentKeywords(t *testing.T) {
 }
 
 func TestPeerEstimateLeavesMemoryToManyReplicas(t *testing.T) {
-	const memoryLimit, replicaCount = 512 << 20, 1024
+	const memoryLimit, replicaCount = 128 << 20, 1024
 	replicas := []*peerpb.ReplicaReport{{Shard: &peerpb.ShardInfo{Range: peerpb.NewRange(record.FullRange)}}}
 	for _, ownLimit := range []uint64{memoryLimit, 2 * memoryLimit} {
 		var withheldBytes int64
@@ -83,6 +83,6 @@ func TestPeerEstimateLeavesMemoryToManyReplicas(t *testing.T) {
 			},
 		}
 		estimator.estimatePeer(1)
-		require.EqualValues(t, 18<<20, withheldBytes)
+		require.EqualValues(t, 12<<20, withheldBytes)
 	}
 }

@@ -80,7 +80,8 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	for i, replica := range replicas {
 		statuses[i] = replica.GetIndexStatus()
 	}
-	stats := data.Builder.GetIndexStatsLeaving(memory.ComputeReplicaBytes(s.config.MemoryLimit, len(replicas)))
+	replicaBytes := memory.ComputeReplicaBytes(s.config.MemoryLimit, len(replicas))
+	stats := data.Builder.GetIndexStatsLeaving(replicaBytes)
 	diskWindow := max(s.config.GetDiskWindow(), 0)
 	report.DiskFull = diskWindow == 0
 	report.RecordCapacity, report.TombstoneCount = uint64(stats.RecordCapacity), uint64(stats.TombstoneCount)
@@ -100,7 +101,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 	// During a restore, the replicas' limits apply only to the records of the backup.
 	isRestoring := data.Replicas.IsRestoring()
 	if isRestoring {
-		stats = data.Builder.GetRestoreStats()
+		stats = data.Builder.GetRestoreStats(replicaBytes)
 	}
 	// Keys are hashed, so a shard's share of records and of work follows its range.
 	totalFraction, workRates := 0.0, data.Builder.GetWorkRates()
