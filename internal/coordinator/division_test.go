@@ -231,6 +231,35 @@ func TestConcurrentLongScansAllFinish(t *testing.T) {
 	})
 }
 
+func TestLongScanWaitsBrieflyForAPermit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const searchCount = 3
+		f := newFixture(t, 1)
+		var operations []*lagboundv1.Operation
+		for _, id := range listIDs(0, 5000) {
+			operations = append(operations, newPut(id, 1, 1, 0, 0, 0))
+		}
+		f.mustWrite(operations...)
+		coordinator := f.startCoordinatorWithBudget(1, 4<<20)
+		require.True(t, coordinator.longScanShares.TryAcquire(longScanShareCount))
+		failures, start := make(chan error, searchCount), time.Now() // The clock is simulated.
+		for range searchCount {
+			go func() {
+				_, err := coordinator.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: make([]float32, 4), Exact: true})
+				failures <- err
+			}()
+			synctest.Wait()
+		}
+		var delays []time.Duration
+		for range searchCount {
+			delays = append(delays, requireCode(t, apierror.Overloaded, <-failures).RetryAfter)
+		}
+		require.Equal(t, 500*time.Millisecond, time.Since(start))
+		require.ElementsMatch(t, []time.Duration{500 * time.Millisecond, time.Second, 1500 * time.Millisecond}, delays)
+	})
+}
+
 func TestScanThatIsRefusedWhileItGrowsWaitsForAPermit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

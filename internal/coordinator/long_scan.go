@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,15 +17,21 @@ const (
 	longScanDivisor = 16
 	// The long scans of a node together have half of its budget, in longScanShareCount shares.
 	longScanShareCount = 64
+	// longScanPermitTimeout is how long a scan waits for the other long scans.
+	longScanPermitTimeout = 500 * time.Millisecond
 	// longScanMemoryTimeout is how long an admitted scan waits for other requests to release its memory.
 	longScanMemoryTimeout, longScanPollInterval = time.Second, 2 * time.Millisecond
-	longScanRetryDelay                          = time.Second
+	maxLongScanRetryDelay                       = 4 * time.Second
 )
+
+// errNoLongScanPermit stops a request, which then calls longScanPermit.waitForShares.
+var errNoLongScanPermit = apierror.NewOverloaded(longScanPermitTimeout, "other long scans hold their half of the request memory")
 
 // longScanPermit admits a request's long scan. If all grew at once, they would fill the
 // budget, and each would be refused after most of its work.
 type longScanPermit struct {
-	available *semaphore.Weighted
+	available   *semaphore.Weighted
+	waiterCount *atomic.Int64
 	// shareCount is 0 until the request becomes a long scan.
 	shareCount int64
 	isHeld     bool
@@ -33,9 +40,17 @@ type longScanPermit struct {
 // isRefused reports whether the request has stopped because other long scans are running.
 func (p *longScanPermit) isRefused() bool { return p.shareCount > 0 && !p.isHeld }
 
-func (p *longScanPermit) acquireWithin(ctx context.Context, timeout time.Duration) bool {
-	p.isHeld = concurrent.AcquireWithin(ctx, p.available, p.shareCount, timeout)
-	return p.isHeld
+// waitForShares returns an Overloaded error after longScanPermitTimeout. Each retry repeats the work that precedes
+// the permit, and so slows the scans that hold one. Its delay therefore grows with the number of waiting scans.
+func (p *longScanPermit) waitForShares(ctx context.Context) error {
+	waiterCount := p.waiterCount.Add(1)
+	defer p.waiterCount.Add(-1)
+	if p.isHeld = concurrent.AcquireWithin(ctx, p.available, p.shareCount, longScanPermitTimeout); p.isHeld {
+		return nil
+	}
+	return apierror.NewOverloaded(min(time.Duration(waiterCount)*longScanPermitTimeout, maxLongScanRetryDelay),
+		"the request must read thousands of candidates, and other long scans have held their half of the request "+
+			"memory for %s", longScanPermitTimeout)
 }
 
 func (p *longScanPermit) releaseShares() {
@@ -64,8 +79,7 @@ func (c *collector) reserveLongScan(ctx context.Context, scans []assignedScan) e
 	if permit := &c.longScan; !permit.isHeld {
 		permit.shareCount = shareCount
 		if permit.isHeld = permit.available.TryAcquire(permit.shareCount); !permit.isHeld {
-			return apierror.NewOverloaded(longScanRetryDelay, "a scan of %d candidates or more needs %d bytes of "+
-				"request memory, and other long scans hold their half of %d", count, maxBytes, limit)
+			return errNoLongScanPermit
 		}
 	}
 	return c.memory.accumulateHeadroom(ctx, min(maxBytes-heldBytes, int(c.memory.getChargeableBytes())))
