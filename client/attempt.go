@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -101,7 +102,7 @@ func (o outcome[Response]) getOperationFailure(index int) *Error {
 }
 
 // send makes one gRPC call and updates the health of target.
-func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) outcome[Response] {
+func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, options ...grpc.CallOption) outcome[Response] {
 	// Reads that wait for an unavailable shard must leave slots to those of the other shards.
 	if r.kind == readCall && (r.hedged != nil || r.lastUnavailable != nil) {
 		defer target.repeatedReadCount.Add(-1)
@@ -122,7 +123,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 	var receiver peer.Peer
 	var trailer metadata.MD
 	service := lagboundv1.NewLagboundClient(connection)
-	options, start := slices.Clip(r.options), readClock()
+	options, start := append(options, r.options...), readClock()
 	response, err := r.method(service, ctx, r.request, append(options, grpc.Peer(&receiver), grpc.Trailer(&trailer))...)
 	var failure *Error
 	if err != nil {
@@ -154,11 +155,16 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint) out
 }
 
 // sendMonitored makes one call that may take any time, and abandons it if r.target responds to nothing, health
-// checks included, for the attempt timeout.
+// checks included, for the attempt timeout. An isAtMostOnce call is not abandoned once it may have been sent.
 func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Response] {
 	target, silenceTimeout := r.target, r.state.AttemptTimeout
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var gate sendGate
+	var options []grpc.CallOption
+	if r.isAtMostOnce {
+		options = append(options, grpc.PerRPCCredentials(&gate))
+	}
 	timer := time.AfterFunc(probeInterval, func() {
 		// Counting intervals instead of reading the clock excludes pauses of this process.
 		for silence := probeInterval; silence < silenceTimeout; silence += probeInterval {
@@ -172,11 +178,22 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Resp
 			}
 		}
 		target.markDown()
-		cancel(errEndpointSilent)
+		gate.sendOrAbandon.Do(func() { cancel(errEndpointSilent) })
 	})
 	defer timer.Stop()
-	return r.send(ctx, target)
+	return r.send(ctx, target, options...)
 }
+
+// sendGate orders the sending of a call and its abandonment. It is a credentials.PerRPCCredentials,
+// which gRPC consults once the call has a connection, and before it opens the stream.
+type sendGate struct{ sendOrAbandon sync.Once }
+
+func (g *sendGate) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	g.sendOrAbandon.Do(func() {})
+	return map[string]string{}, status.FromContextError(ctx.Err()).Err()
+}
+
+func (*sendGate) RequireTransportSecurity() bool { return false }
 
 // sendAttempt makes one call. While a hedged call is slow, other endpoints get the same
 // request, one at a time, and the first final response is the outcome. This also

@@ -27,6 +27,8 @@ type clusterBinding struct {
 	acceptsPackedEmbeddings atomic.Bool
 	// acceptsWriteParts is set once a node has sent lagboundv1.WritePartsHeader.
 	acceptsWriteParts atomic.Bool
+	// hasIdempotentJobs is set once the cluster has sent lagboundv1.IdempotentJobsHeader.
+	hasIdempotentJobs atomic.Bool
 }
 
 // GetClusterID returns the value of lagboundv1.ClusterHeader that the client sends, or "" until a node has reported one.
@@ -78,6 +80,9 @@ func (b *clusterBinding) newInterceptor(target *endpoint) grpc.UnaryClientInterc
 			}
 			if len(trailer[lagboundv1.WritePartsHeader]) > 0 {
 				b.acceptsWriteParts.Store(true)
+			}
+			if len(trailer[lagboundv1.IdempotentJobsHeader]) > 0 {
+				b.hasIdempotentJobs.Store(true)
 			}
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/retry"
 )
 
 // readPolicy hedges and retries freely.
@@ -62,18 +63,31 @@ func (c *Client) Suggest(ctx context.Context, request *lagboundv1.SuggestRequest
 
 // CreatePurge starts a durable job that deletes the records matching a filter. On expires_at or the
 // scheduled expiry field, a range without a lower bound keeps the values of 0 or less, which never expire.
-// Its attempts share an idempotency key, so they start one job.
+// A call starts at most one job: until an upgrade to 0.7.0 is finalized, OutcomeUnknown is not retried.
 func (c *Client) CreatePurge(
 	ctx context.Context, request *lagboundv1.CreatePurgeRequest,
 ) (*lagboundv1.CreatePurgeResponse, error) {
-	return call(ctx, c, getJobPolicy(request.GetDryRun()), lagboundv1.LagboundClient.CreatePurge, request)
+	return createJob(ctx, c, lagboundv1.LagboundClient.CreatePurge, request)
 }
 
-func getJobPolicy(isDryRun bool) callPolicy {
-	if isDryRun {
-		return readPolicy
+// createJob sends the request for a purge or an update. Whether an unknown outcome may be retried
+// must be known before the first attempt, because a node of the previous release ignores that attempt's key.
+func createJob[Request interface{ GetDryRun() bool }, Response any](
+	ctx context.Context, c *Client, method method[Request, Response], request Request,
+) (response Response, _ error) {
+	if request.GetDryRun() {
+		return call(ctx, c, readPolicy, method, request)
 	}
-	return callPolicy{kind: mutationCall}
+	ctx, cancel := c.applyDefaultTimeout(ctx)
+	defer cancel()
+	hasIdempotentJobs := &c.pool.binding.hasIdempotentJobs
+	if !hasIdempotentJobs.Load() && !c.config.DisableRetries {
+		// A final failure may be that of a proxy that passes only some methods.
+		if _, err := c.GetRoutes(ctx, &lagboundv1.GetRoutesRequest{}); retry.IsRetryable(GetCode(err)) {
+			return response, err
+		}
+	}
+	return call(ctx, c, callPolicy{kind: mutationCall, isAtMostOnce: !hasIdempotentJobs.Load()}, method, request)
 }
 
 // GetPurge reports the progress of a purge.

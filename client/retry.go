@@ -34,7 +34,7 @@ func (c *Client) newRetryState(ctx context.Context, policy callPolicy) retry.Sta
 		timeout = math.MaxInt64
 	}
 	return retry.State{
-		IsMutation: policy.kind == mutationCall, IsRouted: policy.isWrite,
+		IsMutation: policy.kind == mutationCall, IsAtMostOnce: policy.isAtMostOnce, IsRouted: policy.isWrite,
 		Timeout: timeout, ConnectTimeout: c.config.ConnectTimeout, EndpointCount: len(c.pool.configured), Budget: budget,
 		Backoff: minBackoff, MaxBackoff: maxBackoff, AttemptTimeout: initialSilenceTimeout, MaxAttemptTimeout: 2 * probeTimeout,
 	}
@@ -82,6 +82,8 @@ type callPolicy struct {
 	// A mutationCall is hedged only if isWrite is set.
 	kind    callKind
 	isWrite bool
+	// isAtMostOnce turns off retries after OutcomeUnknown.
+	isAtMostOnce bool
 	// findEndpoint, unless it is nil or returns nil, selects the endpoint of the first attempt.
 	findEndpoint func(*router) *endpoint
 	// pacer is the result of readPacers.findPacer. Calls that have one avoid endpoints that stall.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -73,6 +74,7 @@ func readScenarios(t *testing.T) []retryScenario {
 func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 	policies := map[string]callPolicy{
 		"read": readPolicy, "mutation": {kind: mutationCall}, "bulk": repeatablePolicy,
+		"at_most_once": {kind: mutationCall, isAtMostOnce: true},
 	}
 	for _, scenario := range readScenarios(t) {
 		t.Run(scenario.Name, func(t *testing.T) {
@@ -103,12 +105,16 @@ func TestStateMachinePassesTheSharedScenarios(t *testing.T) {
 	}
 }
 
-// startScenarioServer fails one attempt for each of steps, and accepts the others. It puts
+// startScenarioServer fails one attempt for each step, and accepts the others. It puts
 // the failure of a delete into the operation's result, and fails any other request as a whole.
-func startScenarioServer(t *testing.T, steps []retryStep, attemptCount *atomic.Int64) (address string) {
+func startScenarioServer(t *testing.T, scenario retryScenario, attemptCount *atomic.Int64) (address string) {
+	steps := scenario.Steps
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		name, _ := grpc.Method(stream.Context())
 		if name == lagboundv1.Lagbound_GetRoutes_FullMethodName || name == "/grpc.health.v1.Health/Check" {
+			if scenario.Policy != "at_most_once" {
+				stream.SetTrailer(metadata.Pairs(lagboundv1.IdempotentJobsHeader, "true"))
+			}
 			return stream.SendMsg(&emptypb.Empty{})
 		}
 		var request lagboundv1.WriteRequest
@@ -147,6 +153,10 @@ func TestCallsPassTheSharedScenarios(t *testing.T) {
 			"CancelPurge": func(c *Client) error { return getError(c.CancelPurge(ctx, &lagboundv1.CancelPurgeRequest{})) },
 			"CreatePurge": func(c *Client) error { return getError(c.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{})) },
 		},
+		"at_most_once": {
+			"CreatePurge":  func(c *Client) error { return getError(c.CreatePurge(ctx, &lagboundv1.CreatePurgeRequest{})) },
+			"CreateUpdate": func(c *Client) error { return getError(c.CreateUpdate(ctx, &lagboundv1.CreateUpdateRequest{})) },
+		},
 	}
 	for _, scenario := range readScenarios(t) {
 		if slices.ContainsFunc(scenario.Steps, func(step retryStep) bool { return step.Elapsed > 0 }) {
@@ -157,7 +167,7 @@ func TestCallsPassTheSharedScenarios(t *testing.T) {
 			t.Run(scenario.Name+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				var attemptCount atomic.Int64
-				err := makeCall(newTestClient(t, Config{}, startScenarioServer(t, scenario.Steps, &attemptCount)))
+				err := makeCall(newTestClient(t, Config{}, startScenarioServer(t, scenario, &attemptCount)))
 				require.Equal(t, parseCode(scenario.ExpectedCode), GetCode(err), "%v", err)
 				expectedCount := len(scenario.Steps)
 				if scenario.ExpectedCode == "" {

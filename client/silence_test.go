@@ -16,10 +16,12 @@ import (
 func TestCreatePurgeOutlastsAShortPauseOfItsEndpoint(t *testing.T) {
 	testtier.RequireIntegration(t)
 	t.Parallel()
-	// The server answers no other call, health checks included.
+	// The server answers no health check.
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		ctx := stream.Context()
-		if name, _ := grpc.Method(ctx); name != lagboundv1.Lagbound_CreatePurge_FullMethodName {
+		if name, _ := grpc.Method(ctx); name == lagboundv1.Lagbound_GetRoutes_FullMethodName {
+			return stream.SendMsg(&lagboundv1.GetRoutesResponse{})
+		} else if name != lagboundv1.Lagbound_CreatePurge_FullMethodName {
 			<-ctx.Done()
 			return ctx.Err()
 		}
@@ -46,6 +48,7 @@ func TestCreatePurgeLeavesEndpointsThatNeverConnect(t *testing.T) {
 	require.ErrorContains(t, err, errEndpointSilent.Error())
 
 	client = newTestClient(t, Config{}, first.Addr().String(), second.Addr().String(), node.address)
+	client.pool.binding.hasIdempotentJobs.Store(true)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {

@@ -7,11 +7,11 @@ import (
 )
 
 // CreateUpdate starts a durable job that patches each record matching a filter once.
-// Its attempts share an idempotency key, so they start one job.
+// It is retried like CreatePurge.
 func (c *Client) CreateUpdate(
 	ctx context.Context, request *lagboundv1.CreateUpdateRequest,
 ) (*lagboundv1.CreateUpdateResponse, error) {
-	return call(ctx, c, getJobPolicy(request.GetDryRun()), lagboundv1.LagboundClient.CreateUpdate, request)
+	return createJob(ctx, c, lagboundv1.LagboundClient.CreateUpdate, request)
 }
 
 // GetUpdate reports the progress of an update.

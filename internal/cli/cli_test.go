@@ -37,7 +37,7 @@ func runCommand(stdin string, arguments ...string) commandResult {
 }
 
 // startFakeNode points LAGBOUND_ENDPOINTS at a server that reports the default
-// schema, records every other request, and answers it with response or failure.
+// schema and no routes, records every other request, and answers it with response or failure.
 func startFakeNode(t *testing.T, response proto.Message, failure error) (*grpc.Server, <-chan proto.Message) {
 	requests := make(chan proto.Message, 16)
 	server := grpc.NewServer(grpc.UnaryInterceptor(func(
@@ -45,6 +45,9 @@ func startFakeNode(t *testing.T, response proto.Message, failure error) (*grpc.S
 	) (any, error) {
 		if _, ok := request.(*lagboundv1.StatusRequest); ok {
 			return &lagboundv1.StatusResponse{Schema: &lagboundv1.Schema{Fields: record.DefaultFieldTypes}, Linearizable: true}, nil
+		}
+		if _, ok := request.(*lagboundv1.GetRoutesRequest); ok {
+			return &lagboundv1.GetRoutesResponse{}, nil
 		}
 		select {
 		case requests <- request.(proto.Message):

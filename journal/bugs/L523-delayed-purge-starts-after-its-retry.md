@@ -8,7 +8,7 @@ The late attempt then deleted them all. Updates had the same fault.
 **Cause.** A job's request got a random ID in the metadata's request history, because a repeat had no way to learn the first job's ID.
 
 **Fix.** The request's ID comes from its key and body, as for every other administrative request, and the job stores it. A repeat returns that job, and skips the
-check of `max_count`, which later writes could fail. Both clients now retry these requests, so their policy of at-most-once calls is deleted.
+check of `max_count`, which later writes could fail. Both clients now retry these requests, [once the upgrade is finalized](W900-retried-job-starts-twice-during-an-upgrade.md).
 
 Release 0.6.0 keeps the request history and drops the job's copy of the ID. That needs no gate: the repeat then starts nothing, and is `NOT_FOUND`.
 

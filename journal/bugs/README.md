@@ -710,3 +710,4 @@
 - [H944: the replacement of a full node cost it its text index](H944-replaced-node-loses-its-text-index.md)
 - [L942 and W943: guards took a slow node for an absent one](L942-guards-take-a-slow-node-for-an-absent-one.md)
 - [H868: `resume` crashed a node that had no metadata yet](H868-resume-crashes-a-node-without-metadata.md)
+- [W900: during an upgrade, one purge or update started two jobs](W900-retried-job-starts-twice-during-an-upgrade.md)

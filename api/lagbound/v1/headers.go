@@ -32,3 +32,7 @@ const PackedEmbeddingsHeader = "lagbound-packed-embeddings"
 // WritePartsHeader is a gRPC trailer with the value "true". The response to a Write has it if the node accepts
 // WriteRequest.Parts.
 const WritePartsHeader = "lagbound-write-parts"
+
+// IdempotentJobsHeader is an HTTP header and a gRPC trailer, with the value "true". The response to GetRoutes has it
+// once every node of the cluster starts only one purge or update for all attempts with the same idempotency key.
+const IdempotentJobsHeader = "lagbound-idempotent-jobs"

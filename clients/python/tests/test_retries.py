@@ -51,6 +51,15 @@ class FaultHandler(BaseHTTPRequestHandler):
         if self.server.faults == ["silent"]:
             self.rfile.read()
             return
+        if self.path == "/v1/routes":
+            response = urllib3.request("GET", f"http://{next(self.server.targets)}{self.path}")
+            self.send_response(response.status)
+            self.send_header("Content-Length", str(len(response.data)))
+            if value := response.headers.get("Lagbound-Idempotent-Jobs"):
+                self.send_header("Lagbound-Idempotent-Jobs", value)
+            self.end_headers()
+            self.wfile.write(response.data)
+            return
         self.send_response(204)
         self.end_headers()
         self.server.health_checks.release()

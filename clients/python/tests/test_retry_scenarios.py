@@ -33,6 +33,7 @@ STATUSES = {
 POLICIES = {
     "read": Policy.READ,
     "mutation": Policy.IDEMPOTENT,
+    "at_most_once": Policy.AT_MOST_ONCE,
     "bulk": Policy.BULK,
 }
 CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
@@ -43,6 +44,10 @@ CALLS: dict[str, dict[str, Callable[[Client], object]]] = {
         "clear_expiry": Client.clear_expiry,
         "create_purge": lambda client: client.create_purge({"seller": "a"}),
     },
+    "at_most_once": {
+        "create_purge": lambda client: client.create_purge({"seller": "a"}),
+        "create_update": lambda client: client.create_update({"seller": "a"}, {"price": 1}),
+    },
 }
 
 
@@ -51,19 +56,27 @@ def build_error(step: dict[str, Any]) -> dict[str, Any]:
 
 
 @contextmanager
-def start_server(get_error: Callable[[], dict[str, Any] | None]) -> Iterator[str]:
+def start_server(
+    get_error: Callable[[], dict[str, Any] | None], has_idempotent_jobs: bool = True
+) -> Iterator[str]:
     """Yield a server's address. It puts the error of a delete into the operation's result."""
 
     class Handler(BaseHTTPRequestHandler):
         def send_result(self) -> None:
             request = self.rfile.read(int(self.headers["Content-Length"] or 0))
-            body: object = {"results": [{"version": 1, "found": False}], "purge_id": "1"}
-            status = 200
-            if (error := get_error()) and b'"delete"' in request:
+            body: object = {
+                "results": [{"version": 1, "found": False}],
+                "purge_id": "1",
+                "update_id": "1",
+            }
+            status, error = 200, None if self.path == "/v1/routes" else get_error()
+            if error and b'"delete"' in request:
                 body = {"results": [{"error": error}]}
             elif error:
                 status, body = STATUSES[error["code"]], {"error": error}
             self.send_response(status)
+            if self.path == "/v1/routes" and has_idempotent_jobs:
+                self.send_header("Lagbound-Idempotent-Jobs", "true")
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
@@ -126,9 +139,9 @@ def test_call_passes_scenario(
     errors: list[dict[str, Any] | None] = [build_error(step) for step in scenario["steps"]]
     if not scenario["expected_code"]:
         errors.append(None)
-    actual_code = ""
+    actual_code, has_idempotent_jobs = "", scenario["policy"] != "at_most_once"
     with (
-        start_server(lambda: errors.pop(0) if errors else None) as address,
+        start_server(lambda: errors.pop(0) if errors else None, has_idempotent_jobs) as address,
         Client(address, attempt_timeout=30) as client,
     ):
         try:

@@ -14,8 +14,9 @@ const overloadTimeout = time.Second
 
 // State is the policy of one sequence of attempts, followed by the fields that NextAction updates.
 type State struct {
+	// IsAtMostOnce forbids a retry of a mutation that may have been applied.
 	// IsRouted means that the first endpoint is the best for the request, even if it is overloaded.
-	IsMutation, IsRouted bool
+	IsMutation, IsAtMostOnce, IsRouted bool
 	// No retry starts after Timeout, so 0 allows none.
 	Timeout, MaxBackoff, MaxAttemptTimeout time.Duration
 	// ConnectTimeout, unless it is 0, applies after EndpointCount attempts if no node has ever responded.
@@ -82,7 +83,7 @@ func NextAction(state State, outcome Outcome) (State, Action) {
 	hasConnectTimedOut := outcome.IsUnreachable && state.FailureCount >= state.EndpointCount &&
 		state.ConnectTimeout > 0 && outcome.Elapsed >= state.ConnectTimeout
 	hasTimedOut := hasConnectTimedOut || outcome.Elapsed+delay >= state.Timeout
-	if hasTimedOut || exceedsBudget || !IsRetryable(outcome.Code) {
+	if hasTimedOut || exceedsBudget || !IsRetryable(outcome.Code) || state.MayBeApplied && state.IsAtMostOnce {
 		return state, Action{}
 	}
 	return state, Action{ShouldRetry: true, KeepsEndpoint: state.IsRouted && isOverloaded, Delay: delay}

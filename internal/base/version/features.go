@@ -33,6 +33,9 @@ var (
 	// RetainedJobs makes each shard remember a job for as long as it is active, however many later ones finish.
 	RetainedJobs = Feature{"jobs that outlast 63 later ones", Current}
 
+	// IdempotentJobs tells clients that every node honors the idempotency key of a purge or an update.
+	IdempotentJobs = Feature{"retries of purges and updates", Current}
+
 	// OmittedTextFields removes a dropped field from the text index in place.
 	OmittedTextFields = Feature{"the drop of one of several text fields", Current}
 

@@ -15,6 +15,8 @@ type Cluster struct {
 	PredecessorIDs []string
 	// DetachedError is not nil if the node waits at an unrecorded peer address.
 	DetachedError error
+	// HasIdempotentJobs is the condition of lagboundv1.IdempotentJobsHeader.
+	HasIdempotentJobs bool
 }
 
 // CheckRequest refuses a request whose lagboundv1.ClusterHeader, expectedID, names another cluster.
@@ -48,5 +50,8 @@ func (c Cluster) SetHeaders(rpcName, expectedID string, set func(name, value str
 	}
 	if rpcName == "Write" && c.ID != "" && c.CheckRequest(rpcName, expectedID) == nil {
 		set(lagboundv1.PackedEmbeddingsHeader, "true")
+	}
+	if rpcName == "GetRoutes" && c.HasIdempotentJobs && c.CheckRequest(rpcName, expectedID) == nil {
+		set(lagboundv1.IdempotentJobsHeader, "true")
 	}
 }

@@ -430,10 +430,11 @@ class Client(Updates):
         """Start deleting every record that matches `filter`, and return the purge's id.
 
         It raises InvalidArgumentError, and deletes nothing, if more than `max_count` records match.
-        Its attempts share an idempotency key, so they start one purge.
+        A call starts at most one purge: until an upgrade to 0.7.0 is finalized, an unknown outcome
+        is not retried.
         """
-        response = self._post("/v1/purges", Policy.IDEMPOTENT, filter=filter, max_count=max_count)
-        return str(response["purge_id"])
+        body = encode_members(filter=filter, max_count=max_count)
+        return str(self._transport.create_job("/v1/purges", body)["purge_id"])
 
     def _call_purge(self, method: str, purge_id: str, policy: Policy) -> Purge:
         path = f"/v1/purges/{quote(purge_id, safe='')}"

@@ -71,6 +71,7 @@ class Endpoint:
         self.clock_readings = ClockReadings()
         self.has_probed_clock = False
         self.accepts_packed_embeddings = False
+        self.has_idempotent_jobs = False
 
     def is_confidential(self) -> bool:
         """Report whether requests are encrypted or stay on this machine."""
@@ -189,6 +190,8 @@ class Endpoint:
                 self.failed_at = time.monotonic()
             if response.getheader("Lagbound-Packed-Embeddings"):
                 self.accepts_packed_embeddings = True
+            if response.getheader("Lagbound-Idempotent-Jobs"):
+                self.has_idempotent_jobs = True
             is_reusable = is_sent and not response.will_close
             cluster_id = response.getheader(CLUSTER_HEADER)
             return response.status, data, cluster_id, response.getheader(SUCCESSOR_HEADER)

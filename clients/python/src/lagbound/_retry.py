@@ -18,6 +18,7 @@ class RetryState(NamedTuple):
     """The policy of one call, followed by what `compute_next_action` updates. Times are seconds."""
 
     is_mutation: bool
+    is_at_most_once: bool
     is_routed: bool
     """The first endpoint is the best for the request, even if it is overloaded."""
     timeout: float
@@ -72,6 +73,7 @@ def compute_next_action(state: RetryState, outcome: Outcome) -> tuple[RetryState
     is_unreachable = outcome.is_unreachable and state.failure_count >= state.endpoint_count
     if (
         not failure.is_retryable
+        or (is_unknown and state.is_at_most_once)
         or (is_unreachable and outcome.elapsed >= state.connect_timeout)
         or (0 < state.budget < outcome.call_count and outcome.elapsed >= state.overload_deadline)
         or outcome.elapsed + delay >= state.timeout

@@ -46,11 +46,13 @@ class Policy(enum.Enum):
     """A lost response is an unknown outcome, and a retry is safe."""
     BULK = enum.auto()
     """Like IDEMPOTENT, but a refusal is only backpressure, so the retry budget does not apply."""
+    AT_MOST_ONCE = enum.auto()
+    """There is no retry after an unknown outcome."""
     LONG_RUNNING = enum.auto()
     """A read whose response may take any time."""
 
 
-_POLICIES_WITH_KEY = (Policy.IDEMPOTENT, Policy.BULK)
+_POLICIES_WITH_KEY = (Policy.IDEMPOTENT, Policy.BULK, Policy.AT_MOST_ONCE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,6 +122,7 @@ class Transport:
         self._initial_states = {
             policy: RetryState(
                 is_mutation=policy not in (Policy.READ, Policy.LONG_RUNNING),
+                is_at_most_once=policy is Policy.AT_MOST_ONCE,
                 is_routed=False,
                 timeout=timeouts.total,
                 connect_timeout=timeouts.connect,
@@ -189,6 +192,9 @@ class Transport:
             while True:
                 connect_timeout = call.get_attempt_timeout() if monitored_timeout else timeout
                 connection = endpoint.acquire_connection(connect_timeout)
+                if call.state.is_at_most_once:
+                    # A request that cannot be repeated gets all the time.
+                    timeout = max(call.get_remaining_time(), timeout)
                 if write_start:
                     starts = filter(None, (write_start, unknown_since))
                     all_headers[CALL_START_HEADER] = ",".join(map(readings.format_header, starts))
@@ -233,6 +239,7 @@ class Transport:
         affinity: Affinity | None = None,
         awaits_index: bool = False,
         server_timeout: float | None = None,
+        elapsed: float = 0.0,
     ) -> dict[str, Any]:
         """Send a request until it succeeds, fails permanently or times out.
 
@@ -241,13 +248,15 @@ class Transport:
         response. With `awaits_index`, each attempt takes as long as the indexes lag. After one has
         timed out, the others therefore last for as long as their nodes answer health checks.
         A node ends the request after `server_timeout` seconds, which replaces the total timeout.
+        Earlier requests of the same call have used `elapsed` seconds of that.
         """
         # The connect timeout may allow only one attempt.
         needs_monitor = not self._has_responded and len(self._endpoints) == 1
         # The key keeps an abandoned attempt from undoing a later call.
         headers = {"Idempotency-Key": uuid.uuid4().hex} if policy in _POLICIES_WITH_KEY else None
         unknown_since = None
-        with Call(self, policy, server_timeout or self.timeouts.total + wait, affinity) as call:
+        total_timeout = (server_timeout or self.timeouts.total + wait) - elapsed
+        with Call(self, policy, total_timeout, affinity) as call:
             if server_timeout:
                 call.extend_last_attempt()
             while True:
@@ -281,6 +290,26 @@ class Transport:
                 needs_monitor = needs_monitor or isinstance(failure.__cause__, TimeoutError)
                 if not call.wait_for_retry(failure):
                     raise mark_unknown(failure) if call.state.may_be_applied else failure
+
+    def _has_idempotent_jobs(self) -> bool:
+        return any(endpoint.has_idempotent_jobs for endpoint in self._endpoints)
+
+    def create_job(self, path: str, body: bytes) -> dict[str, Any]:
+        """Send the request for a purge or an update.
+
+        Whether an unknown outcome may be retried must be known before the first attempt, because
+        a node of the previous release ignores that attempt's key.
+        """
+        started_at = time.monotonic()
+        if not self._has_idempotent_jobs():
+            try:
+                self.send("GET", "/v1/routes")
+            except LagboundError as error:
+                # A final failure may be that of a proxy that passes only some paths.
+                if error.is_retryable:
+                    raise
+        policy = Policy.IDEMPOTENT if self._has_idempotent_jobs() else Policy.AT_MOST_ONCE
+        return self.send("POST", path, body, policy, elapsed=time.monotonic() - started_at)
 
 
 class Call:

@@ -9,7 +9,7 @@ from urllib.parse import quote
 from lagbound._administration import Administration
 from lagbound._results import Purge, PurgeState
 from lagbound._transport import Policy
-from lagbound._values import Fields, Filter, convert_fields
+from lagbound._values import Fields, Filter, convert_fields, encode_members
 
 _POLL_INTERVAL = 0.2
 
@@ -52,13 +52,10 @@ class Updates(Administration):
         """Start patching each match of `filter` once, and return the update's id. None clears.
 
         It raises InvalidArgumentError, and changes nothing, if more than `max_count` records match.
-        Its attempts share an idempotency key, so they start one update.
+        It is retried like `create_purge`.
         """
-        patch = convert_fields(fields)
-        response = self._post(
-            "/v1/updates", Policy.IDEMPOTENT, filter=filter, fields=patch, max_count=max_count
-        )
-        return str(response["update_id"])
+        body = encode_members(filter=filter, fields=convert_fields(fields), max_count=max_count)
+        return str(self._transport.create_job("/v1/updates", body)["update_id"])
 
     def _call_update(self, method: str, update_id: str, policy: Policy) -> Update:
         path = f"/v1/updates/{quote(update_id, safe='')}"
