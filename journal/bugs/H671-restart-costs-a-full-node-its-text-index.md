@@ -9,6 +9,6 @@
 
 **Fix.** A replacement that only upgrades the analyzer needs the report of every node with replicas. Nobody has asked for that index, so it can wait. While it waits for a node, other indexes may be added.
 
-**Test.** `TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode`. The same three nodes then kept their index, accepted another while one was down, and switched once the small node had more memory.
+**Test.** `TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode`. The same three nodes then kept their index, accepted another while one was down, and switched once the small node had more memory.
 
 **Cost.** While a node with replicas is down, the others hold both indexes, and the old rules apply.

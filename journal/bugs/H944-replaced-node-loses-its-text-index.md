@@ -9,6 +9,6 @@ The node could not build the new index, and `verify` stayed `UNAVAILABLE`.
 
 **Fix.** The upgrade also waits for a node that has yet to receive or index a replica.
 
-**Test.** `TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode`.
+**Test.** `TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode`.
 
 **Cost.** The old rules apply until the end of a move.

@@ -711,3 +711,4 @@
 - [L942 and W943: guards took a slow node for an absent one](L942-guards-take-a-slow-node-for-an-absent-one.md)
 - [H868: `resume` crashed a node that had no metadata yet](H868-resume-crashes-a-node-without-metadata.md)
 - [W900: during an upgrade, one purge or update started two jobs](W900-retried-job-starts-twice-during-an-upgrade.md)
+- [H945: a restart during a change of the language cost a full node its text index](H945-restart-during-a-language-change.md)

@@ -92,8 +92,9 @@ func (r reports) findCompleteComponents(state *metadata.State) []record.Componen
 	})
 }
 
-// awaitsNode reports whether an upgrade of the text index must wait for a node that has replicas and no report, or has
-// yet to receive or index one. That node may lack the memory for the new index, and would lose the present one.
+// awaitsNode reports whether the replacement of the text index must wait for a node that has replicas and no report, or
+// has yet to receive or index one. That node may lack the memory for the new index, and would lose the present one.
+// This applies to an upgrade, which no estimate has checked, and to an index that a node has suspended.
 func (r reports) awaitsNode(state *metadata.State) bool {
 	isAwaited := func(node metadata.Node) bool {
 		return r[node.ID] == nil || r[node.ID].HasUnindexedReplicas ||
@@ -101,7 +102,20 @@ func (r reports) awaitsNode(state *metadata.State) bool {
 				return slices.Contains(shard.Target, node.ID) && !slices.Contains(shard.Members, node.ID)
 			})
 	}
-	return textschema.IsUpgrading(state.Schema) && slices.ContainsFunc(listNodesWithReplicas(state), isAwaited)
+	next := state.Schema.GetTextReplacement()
+	return next != nil && (textschema.IsUpgrading(state.Schema) || next.ID == state.SuspendedTextIndex) &&
+		slices.ContainsFunc(listNodesWithReplicas(state), isAwaited)
+}
+
+// findSuspendedText returns the next value of state.SuspendedTextIndex.
+func (r reports) findSuspendedText(state *metadata.State) record.ComponentID {
+	next := state.Schema.GetTextReplacement()
+	for _, report := range r {
+		if next != nil && report.GetBlockedReason() != "" && !hasComponent(report, next.ID) {
+			return next.ID
+		}
+	}
+	return state.SuspendedTextIndex
 }
 
 func hasComponent(report *peerpb.GetProgressResponse, id record.ComponentID) bool {
@@ -150,11 +164,13 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 			collected.removeOutdated(polled)
 		}
 		complete, components := collected.findCompleteFields(polled), collected.findCompleteComponents(polled)
-		if complete == 0 && len(components) == 0 {
+		suspended := collected.findSuspendedText(polled)
+		if complete == 0 && len(components) == 0 && suspended == polled.SuspendedTextIndex {
 			continue
 		}
 		err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 			if state.Schema.Version == polled.Schema.Version {
+				state.SuspendedTextIndex = suspended
 				state.Schema.Building &^= complete
 				for _, id := range components {
 					state.Schema.CompleteComponent(id)

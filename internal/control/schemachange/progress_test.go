@@ -35,7 +35,7 @@ func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode(t *testing.T) {
+func TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode(t *testing.T) {
 	schema := &record.Schema{}
 	require.NoError(t, schema.AddField("title", "text"))
 	require.NoError(t, textschema.InitializeIndex(schema, version.Previous))
@@ -67,6 +67,13 @@ func TestOnlyAnUpgradeOfTheTextIndexWaitsForASilentNode(t *testing.T) {
 	schema.Fields[0].Weight, schema.Text.Language = 0, "en"
 	textschema.PlanIndex(schema, version.Current)
 	require.True(t, isComplete(1, 2), "a new language needs only a majority")
+
+	require.Zero(t, reports{3: {}}.findSuspendedText(state))
+	state.SuspendedTextIndex = reports{3: {BlockedReason: "no memory"}}.findSuspendedText(state)
+	require.False(t, isComplete(1, 2, 4), "node 3 has suspended the index")
+	state.Shards[0].Target = nil
+	require.False(t, isComplete(1, 2))
+	require.True(t, isComplete(1, 2, 3))
 }
 
 func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {
