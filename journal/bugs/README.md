@@ -712,3 +712,4 @@
 - [H868: `resume` crashed a node that had no metadata yet](H868-resume-crashes-a-node-without-metadata.md)
 - [W900: during an upgrade, one purge or update started two jobs](W900-retried-job-starts-twice-during-an-upgrade.md)
 - [H945: a restart during a change of the language cost a full node its text index](H945-restart-during-a-language-change.md)
+- [R852: a full disk refused a delete that followed puts in one batch](R852-full-disk-refuses-a-deferred-delete.md)

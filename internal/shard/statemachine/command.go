@@ -101,6 +101,7 @@ func GetRequiredVersion(command Command) uint8 {
 }
 
 // FindDeletes reports whether some of the changes of command are deletes, and whether all are.
+// A deferred delete counts for the first, because the refusal of a part is that of the whole write.
 func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 	if _, isDrop := command.(*DropEmbeddings); isDrop {
 		return true, true // It only frees space.
@@ -118,7 +119,7 @@ func FindDeletes(command Command) (hasDelete, isDeleteOnly bool) {
 			deleteCount++
 		}
 	}
-	return deleteCount > 0, deleteCount == len(write.operations)
+	return deleteCount > 0 || write.hasDeferredDelete, deleteCount == len(write.operations)
 }
 
 // EncodeEntry returns the log entry that Machine.Apply reads. Its version is at least

@@ -53,3 +53,13 @@ func TestADeferredPurgeIsNotDone(t *testing.T) {
 	require.True(t, s.state.GetPurge(1).Done)
 	require.Zero(t, s.state.RecordCount)
 }
+
+func TestPartBeforeADeleteIsAdmittedLikeTheWholeWrite(t *testing.T) {
+	newPut := func(id string) record.Operation { return machinetest.NewOperation(record.Put, id) }
+	hasDelete, isDeleteOnly := statemachine.FindDeletes(
+		machinetest.NewWrite(t, "key", newPut("a"), newPut("b"), newDelete("c")).TakeFirstOperations(1))
+	require.True(t, hasDelete, "a full disk would refuse the delete")
+	require.False(t, isDeleteOnly)
+	hasDelete, _ = statemachine.FindDeletes(machinetest.NewWrite(t, "key", newPut("a"), newPut("b")).TakeFirstOperations(1))
+	require.False(t, hasDelete)
+}

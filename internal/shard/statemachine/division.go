@@ -1,8 +1,11 @@
 package statemachine
 
 import (
+	"slices"
+
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/record"
 )
 
 // CountOperations returns the number of records that a Write or a Purge accesses, and 0 for other commands.
@@ -26,6 +29,9 @@ func (w *Write) TakeFirstOperations(count int) *Write {
 	part, _ := NewWrite(w.sliceEncoded(0, count), w.idempotencyKey, w.ordinals[:min(count, len(w.ordinals))])
 	part.Deadline, part.LogicalTypes, part.savesFullResults = w.Deadline, w.LogicalTypes, w.savesFullResults
 	part.hasSuccessors = w.hasSuccessors[:min(count, len(w.hasSuccessors))]
+	part.hasDeferredDelete = slices.ContainsFunc(w.operations[count:], func(operation record.Operation) bool {
+		return operation.Kind == record.Delete
+	})
 	return part
 }
 

@@ -33,6 +33,8 @@ type Write struct {
 	// EnableFullResults sets these.
 	savesFullResults bool
 	hasSuccessors    []bool
+	// hasDeferredDelete means that TakeFirstOperations has omitted a delete. It is not logged.
+	hasDeferredDelete bool
 }
 
 // NewWrite decodes concatenated operations, and retains its arguments. See
