@@ -8,10 +8,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 )
 
@@ -105,6 +108,38 @@ func TestNodeThatCannotCatchUpIsReplacedUntilItRestarts(t *testing.T) {
 	slow.kill()
 	slow.start()
 	waitUntilHolds(true)
+	c.Converge()
+}
+
+// stallRepeatedly stops the node for stallDuration at a time, until end is called.
+func (n *testNode) stallRepeatedly(stallDuration, runDuration time.Duration) (end func()) {
+	n.cluster.logEvent("stop %s for %s of every %s", n, stallDuration, stallDuration+runDuration)
+	ctx, cancel := context.WithCancel(n.cluster.t.Context())
+	var stalls sync.WaitGroup
+	stalls.Go(func() {
+		for concurrent.Sleep(ctx, runDuration) && n.Signal(syscall.SIGSTOP) == nil {
+			concurrent.Sleep(ctx, stallDuration)
+			_ = n.Signal(syscall.SIGCONT) // It fails only after the process has exited.
+		}
+	})
+	return func() {
+		cancel()
+		stalls.Wait()
+	}
+}
+
+// The simulation has the latencies of these faults, in simulated time.
+func TestStallingLeaderUnderLoad(t *testing.T) {
+	c, _ := startScenario(t, clusterConfig{hotSetLifetime: 2 * time.Second})
+	c.StartWorkload()
+	for _, stallDuration := range []time.Duration{20 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second} {
+		slow := c.findLeader()
+		end := slow.stallRepeatedly(stallDuration, stallDuration/3)
+		for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(stallDuration) {
+			c.RequireProgress(c.getNodes(slow))
+		}
+		end()
+	}
 	c.Converge()
 }
 

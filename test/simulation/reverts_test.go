@@ -101,11 +101,15 @@ func TestRevertsApply(t *testing.T) {
 	}
 }
 
-// TestProfiles runs a 48th of the seeds in each profile.
 func TestProfiles(t *testing.T) {
+	runProfiles(t, slices.Compact(slices.Sorted(maps.Values(revertProfiles)))...)
+}
+
+// runProfiles runs a 48th of the seeds in each profile.
+func runProfiles(t *testing.T, profiles ...string) {
 	program := requireProgram(t, buildDefault)
 	sample := driver.SeedRange{First: seeds.First, Last: seeds.First + (seeds.Last-seeds.First)/48}
-	for _, profile := range slices.Compact(slices.Sorted(maps.Values(revertProfiles))) {
+	for _, profile := range profiles {
 		t.Run(profile, func(t *testing.T) {
 			t.Parallel()
 			sample.RunSubtests(t, func(t *testing.T, seed uint64) {

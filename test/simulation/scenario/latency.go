@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
 )
@@ -45,7 +46,10 @@ func computeP99(durations []time.Duration) time.Duration {
 	return durations[len(durations)*99/100].Round(100 * time.Microsecond)
 }
 
-func addSlownessProfiles(profiles map[string]profile) map[string]profile {
+func addMeasuredProfiles(profiles map[string]profile) map[string]profile {
+	profiles["unavailable-shard"] = profile{
+		func(s *settings) { adjustForMeasurement(s); s.nodeCount, s.shardCount = 6, 2 }, (*cluster).measureShardOutage,
+	}
 	for name := range slownessCatalog {
 		profiles[name] = profile{adjustForMeasurement, func(c *cluster) { c.compareWithStoppedMachine(name) }}
 	}
@@ -94,17 +98,28 @@ func (c *cluster) measureFault(victim *machine, start func(*machine) (end func()
 		}
 		return fmt.Errorf("%s leads none", victim)
 	})
-	healthy := c.listMembers(victim)
+	healthy, ids := c.listMembers(victim), listMeasuredIDs(record.FullRange)
 	var requests sync.WaitGroup
-	c.sendMeasuredLoad(healthy, 2*time.Second+rand.N(time.Second), &requests)
+	c.sendMeasuredLoad(healthy, ids, 2*time.Second+rand.N(time.Second), &requests)
 	c.logEvent("FAULT at %s, with a measured load", victim)
 	defer start(victim)()
 	defer requests.Wait()
-	return c.sendMeasuredLoad(healthy, onsetDuration, &requests), c.sendMeasuredLoad(healthy, steadyDuration, &requests)
+	return c.sendMeasuredLoad(healthy, ids, onsetDuration, &requests), c.sendMeasuredLoad(healthy, ids, steadyDuration, &requests)
+}
+
+func listMeasuredIDs(keyRange record.Range) (ids []string) {
+	for i := 0; len(ids) < measuredIDCount; i++ {
+		if id := fmt.Sprint("measured-", i); keyRange.Contains(checker.HashID(id)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // sendMeasuredLoad returns after duration. Its result is complete once requests have ended, and includes their retries.
-func (c *cluster) sendMeasuredLoad(nodes []*machine, duration time.Duration, requests *sync.WaitGroup) *measurement {
+func (c *cluster) sendMeasuredLoad(
+	nodes []*machine, ids []string, duration time.Duration, requests *sync.WaitGroup,
+) *measurement {
 	result := &measurement{}
 	c.observeLogLine = func(m *machine, line string) {
 		if m == nodes[0] && strings.Contains(line, "the group has a leader") {
@@ -119,7 +134,7 @@ func (c *cluster) sendMeasuredLoad(nodes []*machine, duration time.Duration, req
 			*durations = append(*durations, time.Since(start))
 		})
 	}
-	formatID := func(index int) string { return fmt.Sprint("measured-", index%measuredIDCount) }
+	formatID := func(index int) string { return ids[index%measuredIDCount] }
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(requestInterval) {
 		node, batch := chooseOne(nodes...), driver.Batch{Key: driver.GenerateToken()}
 		var readIDs []string

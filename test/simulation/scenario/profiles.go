@@ -39,10 +39,10 @@ func getProfiles() map[string]profile {
 }
 
 // ListProfiles returns the names that Run accepts, besides the empty one.
-func ListProfiles() []string { return slices.Sorted(maps.Keys(addSlownessProfiles(getProfiles()))) }
+func ListProfiles() []string { return slices.Sorted(maps.Keys(addMeasuredProfiles(getProfiles()))) }
 
 func findProfile(name string) (profile, error) {
-	found, exists := addSlownessProfiles(getProfiles())[name]
+	found, exists := addMeasuredProfiles(getProfiles())[name]
 	if !exists && name != "" {
 		return profile{}, fmt.Errorf("the profile is %q, expected one of %q", name, ListProfiles())
 	}
