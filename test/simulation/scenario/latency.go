@@ -27,7 +27,7 @@ const (
 	// A stopped leader costs electionTimeout at the onset, less the age of its last heartbeat.
 	electionTimeout = 500 * time.Millisecond
 	// maxCongestedOnsetRatio replaces maxLatencyRatio at the onset of narrowLink, in whose queue the probes and the handover wait.
-	maxCongestedOnsetRatio = 3
+	maxCongestedOnsetRatio = 4
 )
 
 // measurement describes the requests of one period.
