@@ -713,3 +713,4 @@
 - [W900: during an upgrade, one purge or update started two jobs](W900-retried-job-starts-twice-during-an-upgrade.md)
 - [H945: a restart during a change of the language cost a full node its text index](H945-restart-during-a-language-change.md)
 - [R852: a full disk refused a delete that followed puts in one batch](R852-full-disk-refuses-a-deferred-delete.md)
+- [L975: one failed request let `backup --single-writer` replace another backup's manifest](L975-failed-probe-replaces-a-manifest.md)

@@ -149,6 +149,46 @@ func TestSingleWritersDoNotReplaceEachOther(t *testing.T) {
 	}
 }
 
+// L975
+func TestFailedProbeDoesNotReplaceAConditionalWrite(t *testing.T) {
+	var hasFailed atomic.Bool
+	storage := openMockBucket(t, func(writer http.ResponseWriter, _ func()) bool {
+		if hasFailed.Swap(true) {
+			return false
+		}
+		http.Error(writer, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)
+		return true
+	}).(*s3Storage)
+	// Another backup creates the manifest immediately before this one's write of it.
+	other, transport := *storage.client, storage.client.Transport
+	storage.config.IsSingleWriter = true
+	storage.client.Transport = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		if request.Method == http.MethodPut && filepath.Base(request.URL.Path) == manifestName {
+			storage.client = &other
+			require.NoError(t, storage.writeIfAbsent(t.Context(), manifestName, []byte("other")))
+		}
+		return transport.RoundTrip(request)
+	})
+	require.ErrorIs(t, storage.CreateObject(t.Context(), manifestName, []byte("single writer")), fs.ErrExist)
+	stored, err := storage.ReadObject(t.Context(), manifestName)
+	require.NoError(t, err)
+	require.Equal(t, "other", string(stored))
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestSingleWriterAcceptsAnyRefusalOfTheCondition(t *testing.T) {
+	storage := openMockBucket(t, func(writer http.ResponseWriter, _ func()) bool {
+		http.Error(writer, "<Error><Code>InvalidArgument</Code></Error>", http.StatusBadRequest)
+		return true
+	}).(*s3Storage)
+	storage.config.IsSingleWriter = true
+	require.NoError(t, storage.CreateObject(t.Context(), manifestName, []byte("first")))
+	require.ErrorIs(t, storage.CreateObject(t.Context(), manifestName, []byte("second")), fs.ErrExist)
+}
+
 func TestRetriedManifestWriteSucceeds(t *testing.T) {
 	for code, statusCode := range map[string]int{
 		"InternalError": http.StatusInternalServerError, "ConditionalRequestConflict": http.StatusConflict,

@@ -147,9 +147,11 @@ func (s *s3Storage) WriteObject(ctx context.Context, name string, data []byte) e
 	return err
 }
 
+const probeName = manifestName + ".probe"
+
 // probeConditions writes one object twice, which shows whether the service enforces If-None-Match.
 func (s *s3Storage) probeConditions(ctx context.Context) (isEnforced bool, err error) {
-	writeProbe := func() error { return s.writeIfAbsent(ctx, manifestName+".probe", placeholder) }
+	writeProbe := func() error { return s.writeIfAbsent(ctx, probeName, placeholder) }
 	if err = writeProbe(); err == nil {
 		err = writeProbe()
 	}
@@ -172,12 +174,29 @@ func (s *s3Storage) CheckExclusiveCreate(ctx context.Context) error {
 
 func (s *s3Storage) CreateObject(ctx context.Context, name string, data []byte) error {
 	if s.config.IsSingleWriter {
-		// A service may refuse the condition with any error.
-		if isEnforced, _ := s.probeConditions(ctx); !isEnforced {
+		if isEnforced, err := s.probeRepeatedly(ctx); err != nil {
+			return err
+		} else if !isEnforced {
 			return s.createByConsensus(ctx, name, data)
 		}
 	}
 	return s.writeIfAbsent(ctx, name, data)
+}
+
+// probeRepeatedly is probeConditions for a service that may refuse the condition with any error. A transient error must
+// not select the consensus, which does not exclude another backup's conditional write. So an error counts as a refusal
+// only if it recurs in each of maxProbeCount probes, while the same write without the condition succeeds after each.
+func (s *s3Storage) probeRepeatedly(ctx context.Context) (isEnforced bool, err error) {
+	const maxProbeCount = 3
+	for range maxProbeCount {
+		if isEnforced, err := s.probeConditions(ctx); err == nil {
+			return isEnforced, nil
+		}
+		if err := s.WriteObject(ctx, probeName, placeholder); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func (s *s3Storage) writeIfAbsent(ctx context.Context, name string, data []byte) error {
