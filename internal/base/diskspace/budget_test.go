@@ -323,3 +323,21 @@ func TestPreallocationWithoutBlocksDoesNotCount(t *testing.T) {
 	require.ErrorIs(t, budget.adjustReserve(0), errors.ErrUnsupported)
 	require.Zero(t, budget.reserve.heldBytes.Load())
 }
+
+// B976
+func TestSurplusFSLeavesTheSpaceOfRaftEntries(t *testing.T) {
+	budget, disk := openTestBudget(t)
+	disk.freeBytes.Store(10 * mebibyte)
+	file := openTestFile(t, budget.NewSurplusFS())
+	_, err := file.WriteAt(make([]byte, 15*mebibyte), 0)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	writtenBytes := 0
+	for err = nil; err == nil; {
+		var byteCount int
+		byteCount, err = file.Write(make([]byte, mebibyte))
+		writtenBytes += byteCount
+		require.False(t, budget.IsExhaustedAfter(minReserveBytes/4))
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, 10*mebibyte+minReserveBytes/4, writtenBytes)
+}

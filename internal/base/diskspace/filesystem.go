@@ -26,6 +26,12 @@ func (b *Budget) NewFailingFS() vfs.FS {
 	return &budgetFS{FS: b.fs, budget: b, retry: b.retryWithReserve}
 }
 
+// NewSurplusFS is like NewFailingFS, but a write fails with ENOSPC, and takes no space, if it exceeds GetSurplusBytes.
+// It is for files of unknown size that a node can do without.
+func (b *Budget) NewSurplusFS() vfs.FS {
+	return &budgetFS{FS: b.fs, budget: b, retry: b.retryWithReserve, usesOnlySurplus: true}
+}
+
 // NewWaitingFS is like NewFailingFS, but after the last reserve file an operation waits for space
 // until ctx ends. While freed space is lost, its files move into reserve files. A failed sync is never retried.
 func (b *Budget) NewWaitingFS(ctx context.Context) vfs.FS {
@@ -85,7 +91,20 @@ type budgetFS struct {
 	budget *Budget
 	retry  func(operation func() error) error
 	// isEssential is set in the waiting file system.
-	isEssential bool
+	isEssential     bool
+	usesOnlySurplus bool
+}
+
+// checkSurplus precedes a write of byteCount.
+func (f *budgetFS) checkSurplus(byteCount int) error {
+	if !f.usesOnlySurplus {
+		return nil
+	}
+	if surplusBytes := f.budget.GetSurplusBytes(); int64(byteCount) > surplusBytes {
+		return fmt.Errorf("%w: a write of %d bytes exceeds the %d that deletes do not need",
+			syscall.ENOSPC, byteCount, max(surplusBytes, 0))
+	}
+	return nil
 }
 
 func (f *budgetFS) Unwrap() vfs.FS { return f.FS }
@@ -168,12 +187,18 @@ type budgetFile struct {
 }
 
 func (f *budgetFile) Write(data []byte) (int, error) {
+	if err := f.fs.checkSurplus(len(data)); err != nil {
+		return 0, err
+	}
 	byteCount, err := f.writeAll(f.position+int64(len(data)), func(start int) (int, error) { return f.File.Write(data[start:]) })
 	f.position += int64(byteCount)
 	return byteCount, err
 }
 
 func (f *budgetFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.fs.checkSurplus(len(data)); err != nil {
+		return 0, err
+	}
 	return f.writeAll(offset+int64(len(data)), func(start int) (int, error) {
 		return f.File.WriteAt(data[start:], offset+int64(start))
 	})

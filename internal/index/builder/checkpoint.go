@@ -23,6 +23,7 @@ const (
 	// A checkpoint that shows no activity for sliceTimeout is complete, or waits for the disk.
 	sliceTimeout = 3 * time.Millisecond
 	// After maxCheckpointFailures consecutive failures, the change logs are no longer kept for the durable checkpoint.
+	// One failure for lack of space suffices, because deletes free none while the logs are kept.
 	maxCheckpointFailures = 3
 	// shortageIntervalDivisor shortens the interval during Retention.IsUsingReserve.
 	shortageIntervalDivisor = 10
@@ -61,10 +62,10 @@ func (r *run) saveCheckpoints() error {
 		}
 		if failureCount++; err == nil {
 			failureCount = 0
-		} else if failureCount >= maxCheckpointFailures && r.ctx.Err() == nil {
+		} else if (failureCount >= maxCheckpointFailures || safefile.IsOutOfSpace(err)) && r.ctx.Err() == nil {
 			err = errors.Join(err, r.releaseChanges())
 		}
-		// The next attempt is never urgent, because it may fill the disk again, or pause the compaction that aborted it.
+		// The next attempt is never urgent, because it may take the disk's surplus again, or pause the compaction that aborted it.
 		if err != nil && r.ctx.Err() == nil && !errors.Is(err, errCheckpointInvalidated) {
 			if !errors.Is(err, index.ErrCheckpointAborted) {
 				config.Logger.Warn("could not write the index checkpoint", "error", err)

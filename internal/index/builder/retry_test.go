@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 	"github.com/lagbound/lagbound/test/testtier"
 )
 
-// Each attempt on a nearly full disk takes the space that the Raft log needs.
+// Each attempt on a nearly full disk takes the space that the cleaner needs.
 func TestFailedCheckpointIsRetriedAfterTheInterval(t *testing.T) {
 	const interval = 300 * time.Millisecond
 	node := startNode(t, vfs.NewMem())
@@ -102,6 +103,43 @@ func TestFailingCheckpointsDoNotRetainTheChangeLog(t *testing.T) {
 
 	node.restartBuilder(builder.Config{FS: fs, CheckpointInterval: time.Hour})
 	node.requireConsistent()
+}
+
+// B976
+func TestCheckpointWithoutSpaceReleasesTheChangeLogAtOnce(t *testing.T) {
+	fs, entries := vfs.NewMem(), machinetest.GenerateLog(t, 3, 200, 500)
+	node := startNode(t, fs)
+	defer node.close()
+	node.apply(entries[:100])
+	node.waitUntilIndexed()
+	require.NoError(t, node.builder.SaveCheckpoint(t.Context()))
+	savedSequence := node.state.Sequence
+
+	isIndexed, isDone := make(chan struct{}), make(chan struct{})
+	defer close(isDone)
+	var hasFailed atomic.Bool
+	node.restartBuilder(builder.Config{
+		CheckpointInterval: 50 * time.Millisecond,
+		FS: errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpCreate {
+				return nil
+			}
+			// The first attempt fails once the index has the later changes, and the second outlasts the test.
+			release := isIndexed
+			if hasFailed.Swap(true) {
+				release = isDone
+			}
+			select {
+			case <-release:
+			case <-isDone:
+			}
+			return syscall.ENOSPC
+		})),
+	})
+	node.apply(entries[100:])
+	node.waitUntilIndexed()
+	close(isIndexed)
+	require.Eventually(t, func() bool { return !node.hasChangesAfter(savedSequence) }, waitTimeout, time.Millisecond)
 }
 
 func TestFullIndexDoesNotRetainTheChangeLog(t *testing.T) {
