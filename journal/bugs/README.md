@@ -696,7 +696,7 @@
 - [EXC-69: an export has no delete markers (open)](EXC-69-export-omits-delete-markers.md)
 - [H700: after root had used a few megabytes of its share, a purge freed nothing](H700-small-deficit-of-root-stops-the-cleaner.md)
 - [H672: a backup of 0.6.0 did not fit nodes of the same size](H672-backup-of-0-6-0-needs-larger-nodes.md)
-- [H701: a node that must replay large batches does not become ready on an ext4 that root has filled](H701-replay-waits-on-root-filled-disk.md)
+- [H701: a node that must replay large batches did not become ready on an ext4 that root has filled](H701-replay-waits-on-root-filled-disk.md)
 - [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
 - [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
 - [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)
@@ -714,3 +714,4 @@
 - [H945: a restart during a change of the language cost a full node its text index](H945-restart-during-a-language-change.md)
 - [R852: a full disk refused a delete that followed puts in one batch](R852-full-disk-refuses-a-deferred-delete.md)
 - [L975: one failed request let `backup --single-writer` replace another backup's manifest](L975-failed-probe-replaces-a-manifest.md)
+- [B976: an index checkpoint took the disk space of deletes](B976-index-checkpoint-takes-the-reserve.md)

@@ -269,3 +269,27 @@ func TestPurgeFreesSpaceAfterRootHasUsedAPartOfItsShare(t *testing.T) {
 		})
 	}
 }
+
+// H701
+func TestLargeBatchesAreReplayedOnADiskThatRootHasFilled(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"blobs", "short texts"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c, random := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes), rand.New(rand.NewPCG(45, 701))
+			c.waitUntil("the reserve is complete", func() bool {
+				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
+				return len(files) >= 60
+			})
+			require.True(t, c.tryPuts(kind, 150, random))
+			c.Kill()
+			// The second write takes the blocks that delayed allocation returns at the sync.
+			const script = `cat /dev/zero > "$0/other/file"; sync -f "$0"; cat /dev/zero >> "$0/other/file"`
+			output, err := exec.Command("sh", "-c", script, c.mountPoint).CombinedOutput()
+			require.Error(t, err, "%s", output)
+			c.restartNode()
+			c.deleteRecords(1, 20)
+			require.Equal(t, "130", strings.TrimSpace(c.requireSuccess("count")))
+		})
+	}
+}

@@ -2,6 +2,7 @@ package diskspace
 
 import (
 	"errors"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -25,6 +26,15 @@ var errNameInDoubt = errors.New("a file was moved, but its name may not be durab
 func MustStartNewFile(file vfs.File, size, byteCount int64) bool {
 	f, isLow := checkLowDisk(file)
 	return isLow && f.mustBeReplaced(size, byteCount)
+}
+
+// GetMaxWriteBytes returns the size of a write for which MustStartNewSegment leaves room while freed space is lost.
+// A larger one may wait for space. At other times it returns math.MaxInt. It makes no system call.
+func (b *Budget) GetMaxWriteBytes() int {
+	if !b.losesFreedSpace() {
+		return math.MaxInt
+	}
+	return int(max(b.reserve.getLargestBytes(), minReserveFileBytes) / 2)
 }
 
 // MustStartNewSegment is MustStartNewFile for a write of unknown size, which may have half of a reserve file. The file

@@ -123,7 +123,7 @@ func (t *transaction) applyEntry(entry Entry) ([]Result, error) {
 		return nil, err
 	}
 	isExclusive := len(commands) == 1 && IsExclusive(commands[0])
-	if isExclusive || t.getBufferedBytes() >= maxTransactionBytes {
+	if isExclusive || t.getBufferedBytes() >= maxTransactionBytes || t.fillsFrame() {
 		if err := t.restart(); err != nil {
 			return nil, err
 		}

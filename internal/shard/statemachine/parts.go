@@ -8,15 +8,24 @@ import (
 // maxPartBytes is the buffered size from which commitPart precedes the next operation.
 const maxPartBytes = 2 * maxTransactionBytes
 
-// commitPart commits the buffered rows in the middle of an entry that cannot end early. A leader
-// of release 0.3.0 does not limit the records that an entry touches.
+// needsPart reports whether commitPart must precede the next operation. A leader of release 0.3.0 does not limit the
+// records that an entry touches, and a full disk may limit the size of a commit.
+func (t *transaction) needsPart() bool {
+	return t.header.Version < deferralVersion && t.getRowBytes() >= maxPartBytes || t.fillsFrame()
+}
+
+// fillsFrame reports whether the next operation may take the commit above the store's limit. A frame has a record
+// twice, as an item and as a change, and half of the smallest limit is left for one record.
+func (t *transaction) fillsFrame() bool { return t.getBufferedBytes() >= t.maxFrameBytes/4 }
+
+// commitPart commits the buffered effects in the middle of an entry that cannot end early.
 func (t *transaction) commitPart() error {
 	t.closeView()
 	if err := t.beginGroup(); err != nil {
 		return err
 	}
 	t.checkEffects()
-	t.moveRowsToBatch()
+	t.moveBuffersToBatch()
 	// A view needs the sequence that matches its records.
 	partial := t.state.Clone()
 	partial.AppliedIndex = t.previous.AppliedIndex

@@ -1,9 +1,14 @@
 package statemachine_test
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,6 +134,113 @@ func TestCrashSnapshotAndDigestSeeNoPartOfAnOldEntry(t *testing.T) {
 		applyLog(t, restarted, entries, 10)
 		require.Equal(t, expected, machinetest.ComputeChecksum(t, restarted, 1))
 		require.NoError(t, restarted.Close())
+	}
+}
+
+// appendObservingFS records the size of the largest write to a segment.
+type appendObservingFS struct {
+	vfs.FS
+	maxWriteBytes *atomic.Int64
+}
+
+type observedFile struct {
+	vfs.File
+	maxWriteBytes *atomic.Int64
+}
+
+func (f appendObservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || !strings.HasSuffix(path, ".segment") {
+		return file, err
+	}
+	return observedFile{file, f.maxWriteBytes}, nil
+}
+
+func (f observedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.maxWriteBytes.Store(max(f.maxWriteBytes.Load(), int64(len(data))))
+	return f.File.WriteAt(data, offset)
+}
+
+// appliedLog is all that the replicas of a shard must agree on.
+type appliedLog struct {
+	results  [][]statemachine.Result
+	state    *store.ShardState
+	checksum []byte
+	digest   store.Digest
+	changes  []string
+}
+
+// applyWithFrameLimit also returns the size of the largest frame. The store is opened again before it is read.
+func applyWithFrameLimit(t *testing.T, entries []statemachine.Entry, maxFrameBytes int) (applied appliedLog, _ int64) {
+	fs := appendObservingFS{vfs.NewMem(), new(atomic.Int64)}
+	replica, err := store.Open(store.Config{
+		FS: fs, Directory: "/store", MemtableBytes: 1 << 20, CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		GetMaxFrameBytes: func() int { return maxFrameBytes }, OnFailure: func(err error) { t.Errorf("the store failed: %v", err) },
+	})
+	require.NoError(t, err)
+	machine := machinetest.NewMachine(replica, machinetest.LoadState(t, replica), nil)
+	_, err = machine.Apply(nil, nil)
+	require.NoError(t, errors.Join(err, replica.RecomputeDigest(1, func() error { return nil })))
+	for batch := range slices.Chunk(entries, 7) {
+		results, err := machine.Apply(batch, nil)
+		require.NoError(t, err)
+		applied.results = append(applied.results, results...)
+	}
+	_, applied.digest = replica.GetDigest(1)
+	require.True(t, applied.digest.IsComplete)
+	require.NoError(t, errors.Join(replica.Flush(), replica.Close()))
+	replica = machinetest.OpenStore(t, fs)
+	defer replica.Close()
+	applied.state, applied.checksum = machinetest.LoadState(t, replica), machinetest.ComputeChecksum(t, replica, 1)
+	require.NoError(t, replica.WithView(func(view *store.View) error {
+		_, err := view.ScanChanges(applied.state, 0, func(change *store.Change) bool {
+			applied.changes = append(applied.changes, fmt.Sprint(*change))
+			return true
+		})
+		return err
+	}))
+	return applied, fs.maxWriteBytes.Load()
+}
+
+// H701
+func TestFrameLimitChangesNoEffectOfALog(t *testing.T) {
+	for seed := range uint64(3) {
+		entries := machinetest.GenerateLog(t, seed, 100, 100)
+		expected, _ := applyWithFrameLimit(t, entries, math.MaxInt)
+		for _, maxFrameBytes := range []int{4, 10_000} {
+			actual, _ := applyWithFrameLimit(t, entries, maxFrameBytes)
+			require.Equal(t, expected, actual)
+		}
+	}
+}
+
+// H701
+func TestLargeEntriesStayWithinTheFrameLimit(t *testing.T) {
+	const maxFrameBytes = 128 << 10
+	for name, fillOperation := range map[string]func(*record.Operation){
+		"blobs": func(put *record.Operation) { put.Payload = fmt.Appendf(nil, `"%6000s"`, "") },
+		"items": func(put *record.Operation) { put.Payload = fmt.Appendf(nil, `"%500s"`, "") },
+		"fields": func(put *record.Operation) {
+			for id := range record.FieldID(4) {
+				put.Fields = put.Fields.Append(id, record.NewKeyword(fmt.Sprintf("%256d", id)))
+			}
+		},
+		"delete markers": func(put *record.Operation) { put.Kind, put.SourceVersion = record.Delete, 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			operations := make([]record.Operation, 500)
+			for i := range operations {
+				operations[i] = machinetest.NewOperation(record.Put, fmt.Sprintf("%256d", i))
+				fillOperation(&operations[i])
+			}
+			commands := []statemachine.Command{machinetest.NewVersion4Write(t, "key", operations...)}
+			entries := []statemachine.Entry{{Index: 1, Data: statemachine.EncodeEntry(machinetest.Unlimited, commands)}}
+			expected, unlimitedBytes := applyWithFrameLimit(t, entries, math.MaxInt)
+			actual, limitedBytes := applyWithFrameLimit(t, entries, maxFrameBytes)
+			require.Greater(t, unlimitedBytes, int64(maxFrameBytes))
+			require.LessOrEqual(t, limitedBytes, int64(maxFrameBytes))
+			require.Equal(t, expected, actual)
+		})
 	}
 }
 

@@ -46,7 +46,9 @@ type transaction struct {
 	jobID uint64
 	// entryFieldBytes is the sum of countFieldBytes in the current entry.
 	entryFieldBytes int
-	view            *store.View
+	// maxFrameBytes is the store's GetMaxFrameBytes at the start of the transaction.
+	maxFrameBytes int
+	view          *store.View
 	// group is not nil from commitPart until finish.
 	group *store.Group
 	// These are nil outside a transaction, because no budget counts what an idle shard retains.
@@ -79,25 +81,27 @@ type transactionBuffers struct {
 func (t *transaction) begin() {
 	t.previous, t.state = t.commit.State, t.commit.State.Clone()
 	t.commit, t.batch = Commit{State: t.state}, t.config.Store.NewBatch()
-	t.transactionBuffers = buffersPool.Get().(*transactionBuffers)
+	t.transactionBuffers, t.maxFrameBytes = buffersPool.Get().(*transactionBuffers), t.config.Store.GetMaxFrameBytes()
 }
 
-// moveRowsToBatch empties the buffers, apart from the saved results.
-func (t *transaction) moveRowsToBatch() {
+// moveBuffersToBatch empties the buffers.
+func (t *transaction) moveBuffersToBatch() {
 	if t.config.LocateEntry != nil {
 		t.batch.SetSourceLocator(t.sources.locateValue)
 	}
 	t.writeRows(t.batch)
 	t.batch.AppendChanges(t.state.ID, &t.changes)
+	for key, results := range t.results {
+		t.batch.SetResults(key.generation, key.key, results)
+	}
+	clear(t.results)
 	clear(t.rows)
 	clear(t.rowIndexes)
-	t.rows, t.arena, t.partBytes = t.rows[:0], t.arena[:0], 0
+	t.rows, t.arena, t.partBytes, t.resultBytes = t.rows[:0], t.arena[:0], 0, 0
 	t.changes.Reset()
 }
 
 func (t *transaction) releaseBuffers() {
-	clear(t.results)
-	t.resultBytes = 0
 	if cap(t.arena) <= 2*maxTransactionBytes {
 		buffersPool.Put(t.transactionBuffers)
 	}
@@ -106,7 +110,7 @@ func (t *transaction) releaseBuffers() {
 
 func (t *transaction) getBufferedBytes() int { return t.getRowBytes() + t.resultBytes }
 
-// getRowBytes returns the size of what moveRowsToBatch and the batch's commit free.
+// getRowBytes returns the buffered size without the saved results.
 func (t *transaction) getRowBytes() int {
 	const rowBytes = 450
 	return t.batch.GetSize() + len(t.arena) + t.partBytes + t.changes.GetSize() + rowBytes*len(t.rows)
@@ -151,7 +155,7 @@ func listKeys(commands ...Command) (keys []record.Key) {
 
 // accessRow makes the row of key available to getRow, and counts it toward the entry's limit.
 func (t *transaction) accessRow(key record.Key) error {
-	if t.header.Version < deferralVersion && t.getRowBytes() >= maxPartBytes {
+	if t.needsPart() {
 		if err := t.commitPart(); err != nil {
 			return err
 		}
@@ -190,10 +194,7 @@ func (t *transaction) finish() error {
 	t.closeView()
 	t.checkInvariants()
 	batch := t.batch
-	t.moveRowsToBatch()
-	for key, results := range t.results {
-		batch.SetResults(key.generation, key.key, results)
-	}
+	t.moveBuffersToBatch()
 	if t.commit.Abandoned != nil {
 		batch.DeleteRecords(*t.commit.Abandoned)
 	}

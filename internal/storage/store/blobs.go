@@ -156,52 +156,65 @@ func (s *Store) writeBlobs(b *Batch) error {
 		return err
 	}
 	for stream := range datalog.StreamCount {
-		if stream == datalog.SharedBlobs || b.sumBlobBytes(stream) == 0 {
-			continue
+		for blobs := b.blobs; stream != datalog.SharedBlobs && len(blobs) > 0; {
+			// Smaller frames fill a segment better.
+			count, contentBytes := measureBlobFrame(blobs, stream, s.GetMaxFrameBytes()/4)
+			if contentBytes == 0 {
+				break
+			}
+			if err := s.appendBlobFrame(b, blobs[:count], stream, contentBytes); err != nil {
+				return err
+			}
+			blobs = blobs[count:]
+			failpoint.Reach("store/after-blobs")
 		}
-		if err := s.appendBlobFrame(b, stream); err != nil {
-			return err
-		}
-		failpoint.Reach("store/after-blobs")
 	}
 	return nil
 }
 
-func (b *Batch) sumBlobBytes(stream datalog.Stream) (size int) {
-	for i := range b.blobs {
-		if b.blobs[i].stream == stream {
-			size += len(b.blobs[i].value)
+// measureBlobFrame returns the length of the longest prefix of blobs whose members of stream fit in maxBytes, or that
+// has one of them. It also returns a bound of their frame's values and metadata, which is 0 without any.
+func measureBlobFrame(blobs []pendingBlob, stream datalog.Stream, maxBytes int) (count, contentBytes int) {
+	// The metadata is an edit that has only the blobs' hashes.
+	const hashBytes, maxEmptyEditBytes = 8, 64
+	for i := range blobs {
+		if blobs[i].stream != stream {
+			continue
 		}
+		nextBytes := max(contentBytes, maxEmptyEditBytes) + len(blobs[i].value) + hashBytes
+		if contentBytes > 0 && nextBytes > maxBytes {
+			return i, contentBytes
+		}
+		contentBytes = nextBytes
 	}
-	return size
+	return len(blobs), contentBytes
 }
 
-func (s *Store) appendBlobFrame(b *Batch, stream datalog.Stream) error {
+func (s *Store) appendBlobFrame(b *Batch, blobs []pendingBlob, stream datalog.Stream, contentBytes int) error {
 	s.blobWriter.streamMutexes[stream].Lock()
 	defer s.blobWriter.streamMutexes[stream].Unlock()
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	return s.appendBlobFrameLocked(b, stream)
+	return s.appendBlobFrameLocked(b, blobs, stream, contentBytes)
 }
 
-// appendBlobFrameLocked requires the mutex of stream.
-func (s *Store) appendBlobFrameLocked(b *Batch, stream datalog.Stream) error {
+// appendBlobFrameLocked writes the members of stream in blobs, a slice of b.blobs. It requires the mutex of stream.
+// contentBytes is from measureBlobFrame, or 0 for datalog.SharedBlobs.
+func (s *Store) appendBlobFrameLocked(b *Batch, blobs []pendingBlob, stream datalog.Stream, contentBytes int) error {
 	frame := blobFramePool.Get().(*datalog.Frame)
 	defer blobFramePool.Put(frame)
 	defer releaseLargeFrame(frame)
-	if err := s.log.StartFrame(frame, stream); err != nil {
+	if err := s.log.StartSizedFrame(frame, stream, contentBytes); err != nil {
 		return err
 	}
 	slot := datalog.GetSlot(frame.Position.Segment)
 	s.blobWriter.addUncommitted(slot)
 	b.blobSlots = append(b.blobSlots, slot)
-	if stream != datalog.SharedBlobs {
-		frame.Data = slices.Grow(frame.Data, b.sumBlobBytes(stream))
-	}
+	frame.Data = slices.Grow(frame.Data, contentBytes)
 	var metadata edit
-	for i := range b.blobs {
-		blob := &b.blobs[i]
+	for i := range blobs {
+		blob := &blobs[i]
 		if blob.stream != stream {
 			continue
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -25,6 +26,14 @@ type writer struct {
 	stagingStarts map[uint64]datalog.Position
 	// digestReplacedAt holds, for each shard, the last version whose Digest.Sum does not follow from the one before.
 	digestReplacedAt map[uint64]uint64
+}
+
+// GetMaxFrameBytes returns the size that a batch without its blobs should not exceed, which is usually math.MaxInt.
+func (s *Store) GetMaxFrameBytes() int {
+	if s.config.GetMaxFrameBytes == nil {
+		return math.MaxInt
+	}
+	return s.config.GetMaxFrameBytes()
 }
 
 func releaseLargeFrame(frame *datalog.Frame) {

@@ -82,7 +82,7 @@ func (s *Store) shareBlobs(b *Batch) error {
 	}
 	// The Raft log is truncated only after a flush, so shared bytes bring that flush closer like written ones.
 	defer s.countAppended(sharedBytes)
-	return s.appendBlobFrameLocked(b, datalog.SharedBlobs)
+	return s.appendBlobFrameLocked(b, b.blobs, datalog.SharedBlobs, 0)
 }
 
 func (b *Batch) countSourceBytes(file *sourceFile) {

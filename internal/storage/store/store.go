@@ -66,6 +66,8 @@ type Config struct {
 	// GetAvailableBytes returns all space that the store can use, and GetSurplusBytes the part that deletes do not
 	// need. The cleaner exceeds the latter only for a copy that frees at least what it writes. Nil means no limit.
 	GetAvailableBytes, GetSurplusBytes func() int64
+	// GetMaxFrameBytes, which may be nil, returns the size above which a write to the log may wait for disk space.
+	GetMaxFrameBytes func() int
 	// SetCheckpointBytes, which may be nil, is told the disk space that the next checkpoint still needs.
 	SetCheckpointBytes func(int64)
 	// SetCompactionBytes is the same for the next compaction of saved results and delete markers.
