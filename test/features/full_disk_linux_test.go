@@ -288,7 +288,7 @@ func TestLargeBatchesAreReplayedOnADiskThatRootHasFilled(t *testing.T) {
 			output, err := exec.Command("sh", "-c", script, c.mountPoint).CombinedOutput()
 			require.Error(t, err, "%s", output)
 			c.restartNode()
-			c.deleteRecords(1, 20)
+			c.deleteRecords(2, 10)
 			require.Equal(t, "130", strings.TrimSpace(c.requireSuccess("count")))
 		})
 	}
