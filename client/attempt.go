@@ -158,6 +158,7 @@ func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, opt
 // checks included, for the attempt timeout. An isAtMostOnce call is not abandoned once it may have been sent.
 func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Response] {
 	target, silenceTimeout := r.target, r.state.AttemptTimeout
+	interval := min(probeInterval, silenceTimeout/2)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var gate sendGate
@@ -165,12 +166,12 @@ func (r *rpc[Request, Response]) sendMonitored(ctx context.Context) outcome[Resp
 	if r.isAtMostOnce {
 		options = append(options, grpc.PerRPCCredentials(&gate))
 	}
-	timer := time.AfterFunc(probeInterval, func() {
+	timer := time.AfterFunc(interval, func() {
 		// Counting intervals instead of reading the clock excludes pauses of this process.
-		for silence := probeInterval; silence < silenceTimeout; silence += probeInterval {
+		for silence := interval; silence < silenceTimeout; silence += interval {
 			probeStart := readClock()
 			target.startProbe()
-			if !concurrent.Sleep(ctx, probeInterval) {
+			if !concurrent.Sleep(ctx, interval) {
 				return
 			}
 			if target.lastResponse.Load() >= probeStart {
@@ -265,6 +266,11 @@ func (r *rpc[Request, Response]) sendHedges(ctx, hedgingCtx context.Context) out
 	}
 	hedges := *r
 	hedges.state, hedges.hedged, hedges.target = initialHedgeState, r.target, r.findHedgeTarget(r.target)
+	if r.pacer != nil {
+		// The endpoint of a hedge may have failed with the first one. The timeout doubles with each that it ends.
+		roundTrip := time.Duration(r.target.minProbeDuration.Load())
+		hedges.state.AttemptTimeout = min(2*(readProbeDelay+2*roundTrip), initialSilenceTimeout)
+	}
 	hedges.runAttempts(hedgingCtx, func() (failure *Error) {
 		if hedges.target == nil {
 			return final.failure

@@ -8,24 +8,103 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 )
 
-// findReadGate returns the gate of the shard that a Get needs, the one of the queries that need all shards, or nil.
-func (c *Client) findReadGate(request any) *shardGate {
+// neededGate is the gate of some shards that a read needs.
+type neededGate struct {
+	*shardGate
+	// probe is a cheap read of exactly those shards, or nil if the read is one itself. Any other read may
+	// lack an answer for its own cost, or for another shard.
+	probe func(context.Context) *Error
+}
+
+// listReadGates returns the gates of the shards without which request fails.
+func (c *Client) listReadGates(request any) []neededGate {
+	needsAllShards := false
 	switch request := request.(type) {
 	case *lagboundv1.GetRequest:
-		return c.router.getGates(getRefreshInterval(c.router.getClock())).findRoute(request.GetId()).readGate
-	case interface{ GetAllowPartial() bool }:
-		if !request.GetAllowPartial() {
-			return c.queryGate
+		if gate := c.getGateRoutes().findRoute(request.GetId()).readGate; gate != nil {
+			return []neededGate{{shardGate: gate}}
 		}
+	case *lagboundv1.ReadRequest:
+		return c.listKeyGates(request.GetIds()...)
+	case *lagboundv1.ReadChangesRequest:
+		needsAllShards = request.GetCursor() == ""
+	case *lagboundv1.SuggestRequest:
+		needsAllShards = true
+	case *lagboundv1.SearchRequest:
+		if needsAllShards = !request.GetAllowPartial(); !needsAllShards && request.GetLikeId() != "" {
+			return c.listKeyGates(request.GetLikeId())
+		}
+	case interface{ GetAllowPartial() bool }:
+		needsAllShards = !request.GetAllowPartial()
+	}
+	if needsAllShards {
+		return []neededGate{{c.queryGate, c.sendQueryProbe}}
 	}
 	return nil
 }
 
+func (c *Client) getGateRoutes() routeTable {
+	return c.router.getGates(getRefreshInterval(c.router.getClock()))
+}
+
+// listKeyGates keeps the order of the routes, so that no read waits for the slot of one that waits for it.
+func (c *Client) listKeyGates(ids ...string) (gates []neededGate) {
+	routes, exampleIDs := c.getGateRoutes(), map[*shardGate]string{}
+	for _, id := range ids {
+		exampleIDs[routes.findRoute(id).readGate] = id
+	}
+	for _, route := range routes {
+		if id, isNeeded := exampleIDs[route.readGate]; isNeeded {
+			gates = append(gates, neededGate{route.readGate, func(ctx context.Context) *Error {
+				return sendProbe(ctx, c, lagboundv1.LagboundClient.Get, &lagboundv1.GetRequest{Id: id})
+			}})
+		}
+	}
+	return gates
+}
+
+// sendQueryProbe is strong, because the last replica of an unavailable shard may still serve a bounded query.
+func (c *Client) sendQueryProbe(ctx context.Context) *Error {
+	request := &lagboundv1.QueryRequest{Limit: new(uint32(1)), Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG}
+	return sendProbe(ctx, c, lagboundv1.LagboundClient.Query, request)
+}
+
+// sendProbe makes one attempt, which passes no gate.
+func sendProbe[Request, Response any](ctx context.Context, c *Client, method method[Request, Response], request Request) *Error {
+	probe := rpc[Request, Response]{
+		client: c, method: method, request: request, state: initialHedgeState, target: c.routeAttempt(readPolicy, nil),
+	}
+	return probe.sendAttempt(ctx).failure
+}
+
+// startProbe opens a stalled gate if its shards answer after all. Most stalls end before the probe is sent.
+func (g neededGate) startProbe() {
+	if g.probe == nil || !g.isStalled() || !g.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	time.AfterFunc(readProbeDelay, func() {
+		defer g.isProbing.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), maxGateWait)
+		defer cancel()
+		if g.isStalled() && isAnswer(g.probe(ctx)) {
+			g.recordAnswer()
+		}
+	})
+}
+
+func isAnswer(failure *Error) bool { return failure == nil || failure.Code != Unavailable }
+
 // sendGatedAttempt is sendAttempt that keeps the reads for a stalled shard in the client, so
 // that they leave the endpoints' slots to other reads until the nodes have found the outage.
 func (r *rpc[Request, Response]) sendGatedAttempt(ctx context.Context) outcome[Response] {
-	gate := r.client.findReadGate(r.request)
-	if gate.isStalled() {
+	gates := r.client.listReadGates(r.request)
+	for _, gate := range gates {
+		gate.startProbe()
+	}
+	for _, gate := range gates {
+		if !gate.isStalled() {
+			continue
+		}
 		release := gate.waitForTurn(ctx)
 		if release == nil {
 			return outcome[Response]{failure: cmp.Or(r.lastUnavailable,
@@ -34,16 +113,18 @@ func (r *rpc[Request, Response]) sendGatedAttempt(ctx context.Context) outcome[R
 		defer release()
 		r.target = r.client.routeAttempt(r.callPolicy, nil)
 	}
-	if gate != nil {
+	for _, gate := range gates {
 		gate.unansweredCount.Add(1)
+		gate.startProbe()
 	}
 	start := time.Now()
 	result := r.sendAttempt(ctx)
-	isUnavailable := result.failure != nil && result.failure.Code == Unavailable
-	if isUnavailable {
+	if isAnswer(result.failure) {
+		for _, gate := range gates {
+			gate.recordAnswer()
+		}
+	} else {
 		r.lastUnavailable = result.failure
-	} else if gate != nil {
-		gate.recordAnswer()
 	}
 	if r.pacer != nil && ctx.Err() == nil {
 		r.recordRead(start, result.failure)

@@ -101,5 +101,5 @@ func TestFirstCallsWithoutRoutingFetchNoRoutes(t *testing.T) {
 	}
 	require.False(t, client.router.isRefreshing.Load())
 	require.Zero(t, client.router.lastRefresh.Load())
-	require.Eventually(t, func() bool { return client.findReadGate(request) != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return client.listReadGates(request) != nil }, time.Minute, time.Millisecond)
 }

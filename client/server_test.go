@@ -81,6 +81,7 @@ type fakeNode struct {
 	clock    time.Duration
 	onWrite  writeHandler
 	onVerify func(context.Context) error
+	onSearch func(context.Context)
 	onGet    func(ctx context.Context, id string)
 
 	address   string

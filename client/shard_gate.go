@@ -20,6 +20,7 @@ const (
 // would take the connections' streams and the nodes' request memory from those for other shards.
 type shardGate struct {
 	unansweredCount atomic.Int64
+	isProbing       atomic.Bool
 	slots           chan struct{}
 	// answered is closed and replaced when a stall ends.
 	answered atomic.Pointer[chan struct{}]

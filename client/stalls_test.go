@@ -93,7 +93,7 @@ func TestReadsOfAStalledShardWaitInTheClient(t *testing.T) {
 	}
 	client := newTestClient(t, Config{}, node.address)
 	stalled := &lagboundv1.GetRequest{Id: "stalled"}
-	require.Eventually(t, func() bool { return client.findReadGate(stalled) != nil }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return client.listReadGates(stalled) != nil }, time.Minute, time.Millisecond)
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	defer close(release)

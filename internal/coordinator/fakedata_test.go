@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
+	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/wire"
 	"github.com/lagbound/lagbound/internal/index"
@@ -54,6 +55,8 @@ type fakeData struct {
 
 	// callDelay is the duration of each call.
 	callDelay time.Duration
+	// getDelay, if not nil, adds to that, unless the call is canceled.
+	getDelay func(fakeCall) time.Duration
 	// searchDelay is how long a search waits for its index.
 	searchDelay time.Duration
 	// omitsCopies makes an approximate search take candidates at one distance for copies.
@@ -165,6 +168,14 @@ func serveCall[T any](ctx context.Context, s *fakeServer, message any, handle fu
 		s.data.mutex.Lock()
 	}
 	call := fakeCall{s.node, message}
+	if s.data.getDelay != nil {
+		delay := s.data.getDelay(call)
+		s.data.mutex.Unlock()
+		if !concurrent.Sleep(ctx, delay) {
+			return nil, ctx.Err()
+		}
+		s.data.mutex.Lock()
+	}
 	s.data.calls = append(s.data.calls, call)
 	if s.data.beforeCall != nil {
 		s.data.beforeCall(call)

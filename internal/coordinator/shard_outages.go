@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -22,9 +23,8 @@ const outageTTL = 10 * time.Second
 // shardOutage is a range that no replica served in the latest probe.
 type shardOutage struct {
 	routing.Failure
-	since time.Time
-	// isIndexOnly says that key reads succeed.
-	isIndexOnly bool
+	// Index queries have failed from since on, and key reads from keySince, which is zero while they succeed.
+	since, keySince time.Time
 }
 
 // shardOutages is the node's record of the shards that reads cannot use. A request's failure may have a cause of its
@@ -41,6 +41,8 @@ type shardOutages struct {
 	doubtful           []record.Range
 	isProbing          bool
 	lastUse, lastReset time.Time
+	// silenceProbe is nil unless one is running.
+	silenceProbe *silenceProbe
 }
 
 // listOutages returns the outages for which isNeeded reports true.
@@ -124,13 +126,17 @@ func (o *shardOutages) probeRanges(
 	return slices.DeleteFunc(failures, func(failure routing.Failure) bool { return failure.Error.Code != apierror.Unavailable })
 }
 
-// newKeyProbe reads one absent key of each range.
-func newKeyProbe(ranges []record.Range) routing.Call[struct{}] {
+// newAbsentKeyRead reads one absent key of each range.
+func newAbsentKeyRead(ranges ...record.Range) *peerpb.ReadRequest {
 	message := &peerpb.ReadRequest{Keys: make([]byte, len(ranges)*record.KeySize)}
 	for i, keyRange := range ranges {
 		binary.BigEndian.PutUint64(message.Keys[i*record.KeySize:], keyRange.First)
 	}
-	return routing.NewCall(routing.ReadMethod, message, ignoreResponse[*peerpb.ReadResponse])
+	return message
+}
+
+func newKeyProbe(ranges []record.Range) routing.Call[struct{}] {
+	return routing.NewCall(routing.ReadMethod, newAbsentKeyRead(ranges...), ignoreResponse[*peerpb.ReadResponse])
 }
 
 // newIndexProbe has no query, so it waits for the index and scans nothing.
@@ -151,11 +157,17 @@ func (o *shardOutages) storeResults(start time.Time, keyFailures, indexFailures 
 	var outages []shardOutage
 	previous := o.current.Load()
 	for i, failure := range slices.Concat(keyFailures, indexFailures) {
-		outage := shardOutage{Failure: failure, since: start, isIndexOnly: i >= len(keyFailures)}
+		outage := shardOutage{Failure: failure, since: start}
+		if i < len(keyFailures) {
+			outage.keySince = start
+		}
 		if previous != nil {
 			overlaps := func(earlier shardOutage) bool { return earlier.Range.Overlaps(failure.Range) }
 			if index := slices.IndexFunc(*previous, overlaps); index >= 0 {
-				outage.since = (*previous)[index].since
+				earlier := (*previous)[index]
+				if outage.since = earlier.since; !outage.keySince.IsZero() {
+					outage.keySince = cmp.Or(earlier.keySince, start)
+				}
 			}
 		}
 		outages = append(outages, outage)

@@ -15,6 +15,7 @@ import (
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -125,6 +126,53 @@ func TestQueryThatWaitsForAShardReleasesItsOtherCalls(t *testing.T) {
 			limiter := f.fanOut[admission.PlainQueries].bounded
 			require.True(t, limiter.available.TryAcquire(limiter.limit-2))
 			limiter.available.Release(limiter.limit - 2)
+		})
+	}
+}
+
+// R887.
+func TestKeyReadsWaitForAnElectionDuringAnOutageOfTheIndex(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		outages := &shardOutages{}
+		failures := []routing.Failure{{Range: record.FullRange, Error: apierror.New(apierror.Unavailable, "down")}}
+		outages.storeResults(time.Now(), nil, failures)
+		time.Sleep(time.Minute)
+		outages.storeResults(time.Now(), failures, nil)
+		s := &session{coordinator: &Coordinator{}, retryTimeout: retryTimeout}
+		s.coordinator.shardOutages.current.Store(outages.current.Load())
+		for range maxWaiterCount {
+			require.Empty(t, s.startKeyWait([]record.Key{{}}).listFailures(allRanges))
+		}
+		require.Equal(t, time.Minute, s.startIndexWait(true).getAge((*outages.current.Load())[0]))
+	})
+}
+
+// B921.
+func TestPartialRequestOmitsAShardWithoutAMajorityOnTime(t *testing.T) {
+	t.Parallel()
+	for _, hasMajority := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 6)
+			f.loadListings(100)
+			voters := f.router.GetTable().Shards[1].Voters
+			f.change(func(data *fakeData) {
+				data.paused[voters[1]], data.paused[voters[2]] = true, true // With hasMajority, only this node is cut off.
+				// The last replica responds, but its reads take seconds: for its barrier, or for their own cost.
+				data.getDelay = func(call fakeCall) time.Duration {
+					read, isRead := call.message.(*peerpb.ReadRequest)
+					if call.node != voters[0] || isRead && (hasMajority || len(read.Keys) == 0) {
+						return 0
+					}
+					return 2 * time.Second
+				}
+			})
+			start := time.Now()
+			count, err := f.Count(t.Context(), &lagboundv1.CountRequest{AllowPartial: true})
+			require.NoError(t, err)
+			require.Equal(t, !hasMajority, slices.Contains(count.MissingShards, 2))
+			require.Equal(t, hasMajority, time.Since(start) > partialRetryTimeout+2*silenceTick, time.Since(start))
+			time.Sleep(2 * outageTTL)
 		})
 	}
 }

@@ -22,9 +22,9 @@ const (
 type shardWait struct {
 	outages *shardOutages
 	// isNeeded reports whether an outage concerns the request.
-	isNeeded     func(shardOutage) bool
-	timeout      time.Duration
-	allowPartial bool
+	isNeeded                func(shardOutage) bool
+	timeout                 time.Duration
+	allowPartial, isKeyRead bool
 
 	mutex sync.Mutex
 	// permit is nil unless the request has calls of a fanOutLimiter.
@@ -35,9 +35,21 @@ type shardWait struct {
 
 // startKeyWait returns the shardWait of a read of keys. The caller must call end.
 func (s *session) startKeyWait(keys []record.Key) *shardWait {
-	return &shardWait{outages: &s.coordinator.shardOutages, timeout: s.retryTimeout, isNeeded: func(outage shardOutage) bool {
-		return !outage.isIndexOnly && slices.ContainsFunc(keys, func(key record.Key) bool { return outage.Range.Contains(key.Hash()) })
-	}}
+	return &shardWait{
+		outages: &s.coordinator.shardOutages, timeout: s.retryTimeout, isKeyRead: true,
+		isNeeded: func(outage shardOutage) bool {
+			return !outage.keySince.IsZero() &&
+				slices.ContainsFunc(keys, func(key record.Key) bool { return outage.Range.Contains(key.Hash()) })
+		},
+	}
+}
+
+// getAge returns how long outage has concerned requests of this kind.
+func (w *shardWait) getAge(outage shardOutage) time.Duration {
+	if w.isKeyRead {
+		return time.Since(outage.keySince)
+	}
+	return time.Since(outage.since)
 }
 
 // startIndexWait returns the shardWait of an index query. The caller must call end.
@@ -57,7 +69,7 @@ func (w *shardWait) listFailures(ranges []record.Range) (failures []routing.Fail
 	if len(outages) == 0 {
 		return nil
 	}
-	isOld := func(outage shardOutage) bool { return time.Since(outage.since) >= w.timeout }
+	isOld := func(outage shardOutage) bool { return w.getAge(outage) >= w.timeout }
 	switch hasOld := slices.ContainsFunc(outages, isOld); {
 	case hasOld && w.allowPartial:
 		outages = slices.DeleteFunc(outages, func(outage shardOutage) bool { return !isOld(outage) })
@@ -66,7 +78,7 @@ func (w *shardWait) listFailures(ranges []record.Range) (failures []routing.Fail
 	}
 	for _, outage := range outages {
 		cause := *outage.Error
-		cause.RetryAfter = min(time.Since(outage.since), outageRetryDelay)
+		cause.RetryAfter = min(w.getAge(outage), outageRetryDelay)
 		failures = append(failures, routing.Failure{Range: outage.Range, Error: &cause})
 	}
 	return failures

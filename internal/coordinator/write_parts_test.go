@@ -92,3 +92,25 @@ func TestInvalidPartBarelyDelaysOthersWithoutMetadataGroup(t *testing.T) {
 		require.Less(t, time.Since(start), schemaRefreshTimeout/4)
 	})
 }
+
+// H888.
+func TestPartWithAnOutdatedEmbeddingBarelyDelaysOthersWithoutMetadataGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		stale := &staleCluster{Cluster: f.cluster, isPartitioned: true}
+		stale.local.Store(f.cluster.GetState())
+		coordinator := New(Config{
+			Cluster: stale, Transport: f.transports[2], LocalData: &fakeServer{data: f.data, node: 2}, Budget: f.budget,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		defer coordinator.Close()
+		operations := []operation{{err: apierror.New(apierror.InvalidArgument, "%s", apierror.DroppedEmbeddingMessage)}, {}}
+
+		start := time.Now()
+		operations = coordinator.repeatWithCurrentSchema(t.Context(), &dispatcher{parts: make([]writePart, 2)}, operations, nil, 0)
+		require.Equal(t, apierror.Unavailable, operations[0].err.Code)
+		require.Nil(t, operations[1].err)
+		require.Less(t, time.Since(start), schemaRefreshTimeout/4)
+	})
+}

@@ -19,6 +19,18 @@ import (
 // A part that needs longer gets Unavailable, and the Go client retries it alone.
 const partSchemaRefreshTimeout = 100 * time.Millisecond
 
+// waitForSchema calls fetchSchema, within partSchemaRefreshTimeout if that applies.
+func (d *dispatcher) waitForSchema(
+	ctx context.Context, fetchSchema func(context.Context, error) (*record.Schema, error), cause error,
+) (*record.Schema, error) {
+	if len(d.parts) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, partSchemaRefreshTimeout)
+		defer cancel()
+	}
+	return fetchSchema(ctx, cause)
+}
+
 // setSchema describes to the leaders the schema that has encoded the operations.
 func (d *dispatcher) setSchema(schema *record.Schema) {
 	d.embeddingSerial, d.logicalTypes = schema.LastEmbeddingSerial, schema.GetLogicalTypeTable()
@@ -35,12 +47,7 @@ func (c *Coordinator) encodeWithCurrentSchema(
 	if i < 0 {
 		return operations
 	}
-	if len(d.parts) > 1 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, partSchemaRefreshTimeout)
-		defer cancel()
-	}
-	current, err := c.refreshSchema(ctx, operations[i].err)
+	current, err := d.waitForSchema(ctx, c.refreshSchema, operations[i].err)
 	if err != nil {
 		for ; i < len(operations); i++ {
 			if failure := operations[i].err; failure != nil && failure.DependsOnSchema {
@@ -102,7 +109,7 @@ func (c *Coordinator) repeatWithCurrentSchema(
 	if c.router.GetNewestSchema().EmbeddingSerial > d.embeddingSerial {
 		fetchSchema = c.fetchAnnouncedSchema
 	}
-	schema, err := fetchSchema(ctx, operations[refused[0]].err)
+	schema, err := d.waitForSchema(ctx, fetchSchema, operations[refused[0]].err)
 	if err == nil {
 		operations, err = d.repeatOperations(ctx, schema, operations, refused, messages, size), errNewerSchema
 		refused = selectFailures(operations, func(cause *apierror.Error) bool {
@@ -157,7 +164,7 @@ func (c *Coordinator) lookUpFormerEncodings(
 	}
 	// The node that took an earlier attempt may have learned of the finalization sooner.
 	if len(corrections) > 0 && !state.IsActive(version.NearestFloat16) {
-		if _, err := c.refreshSchema(ctx, operations[failed[0]].err); err != nil {
+		if _, err := d.waitForSchema(ctx, c.refreshSchema, operations[failed[0]].err); err != nil {
 			for _, i := range failed {
 				operations[i].err = apierror.From(err, apierror.Unavailable)
 			}

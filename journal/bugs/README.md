@@ -715,3 +715,10 @@
 - [R852: a full disk refused a delete that followed puts in one batch](R852-full-disk-refuses-a-deferred-delete.md)
 - [L975: one failed request let `backup --single-writer` replace another backup's manifest](L975-failed-probe-replaces-a-manifest.md)
 - [B976: an index checkpoint took the disk space of deletes](B976-index-checkpoint-takes-the-reserve.md)
+- [H884: a read took 1.1 s when its hedge went to another silent endpoint](H884-hedge-goes-to-a-silent-endpoint.md)
+- [H885: slow queries made the Go client hold back all others](H885-slow-queries-close-the-gate.md)
+- [H886: in the outage of one shard, the Python client sent the reads of the others to silent nodes](H886-python-prefers-silent-endpoints.md)
+- [R887: key reads did not wait for an election during an outage of the index](R887-key-outage-inherits-its-age.md)
+- [H888: a part with an outdated embedding delayed the others of its combined call](H888-outdated-embedding-delays-combined-call.md)
+- [B921: at the start of an outage, `allow_partial` waited for seconds](B921-partial-search-waits-for-seconds.md)
+- [H922: reads without a gate made the Go client fail the reads of other shards](H922-reads-of-a-silent-shard-starve-gets.md)

@@ -474,3 +474,22 @@ def test_error_of_the_iterable_hides_no_applied_operation(client: Client, count:
     error = raised.value
     reported_count = len(error.results) if isinstance(error, lagbound.BatchError) else 0
     assert client.count({"price": 621}) == reported_count == (count if count > 1000 else 0)
+
+
+def test_first_attempts_avoid_a_silent_endpoint_while_all_others_fail(proxy: FaultProxy) -> None:
+    """H886: every node that responds fails or says that it is slow while a shard is unavailable."""
+    proxy.faults = ["slow"]
+    with FaultProxy(proxy.address) as silent:
+        silent.faults = ["drop_response"]
+        threading.Thread(target=silent.serve_forever, args=[0.01]).start()
+        try:
+            with Client([proxy.address, silent.address]) as client:
+                while not silent.client_ports:
+                    client.count()
+                start, silent.client_ports = time.monotonic(), []
+                for _ in range(20):
+                    client.count()
+                # One call in each 5 s tries it again.
+                assert len(silent.client_ports) <= 1 + (time.monotonic() - start) / 5
+        finally:
+            silent.shutdown()

@@ -68,6 +68,8 @@ class Endpoint:
         self._is_closed = False
         self._process_id = os.getpid()
         self.failed_at = -math.inf
+        # The last request to this endpoint ended without a response.
+        self.has_no_response = False
         self.clock_readings = ClockReadings()
         self.has_probed_clock = False
         self.accepts_packed_embeddings = False
@@ -186,6 +188,8 @@ class Endpoint:
                 monitor = self._monitor_health(connection.sock, timeout)
             with monitor or contextlib.nullcontext(), connection.getresponse() as response:
                 data = response.read()
+            if self.has_no_response:
+                self.failed_at, self.has_no_response = -math.inf, False
             if response.getheader("Lagbound-Slow"):
                 self.failed_at = time.monotonic()
             if response.getheader("Lagbound-Packed-Embeddings"):

@@ -150,13 +150,19 @@ class Transport:
         threshold = min(time.monotonic() - _DOWN_INTERVAL, started_at)
         return [endpoint for endpoint in self._endpoints if endpoint.failed_at < threshold]
 
-    def _select_endpoint(self, affinity: Affinity, started_at: float) -> Endpoint:
+    def _select_endpoint(self, call: "Call", started_at: float) -> Endpoint:
         healthy = self._list_healthy_endpoints(started_at)
         if not healthy:
-            return min(self._endpoints, key=lambda endpoint: endpoint.failed_at)
-        if affinity.endpoint in healthy:
-            return affinity.endpoint
-        return healthy[next(self._rotation) % len(healthy)]
+            # While a shard is unavailable, every node that responds keeps failing, so the oldest
+            # failure is that of a silent one. Only retries go there.
+            is_first = call.state.failure_count == 0
+            return min(self._endpoints, key=lambda e: (is_first and e.has_no_response, e.failed_at))
+        if call.affinity.endpoint in healthy:
+            return call.affinity.endpoint
+        endpoint = healthy[next(self._rotation) % len(healthy)]
+        if endpoint.has_no_response:
+            endpoint.failed_at = time.monotonic()  # One call finds out whether it has returned.
+        return endpoint
 
     def send_once(
         self,
@@ -179,7 +185,7 @@ class Transport:
         """
         started_at = min(write_start.monotonic, call.started_at) if write_start else call.started_at
         deadline, is_mutation = call.deadline, call.state.is_mutation
-        endpoint = call.affinity.endpoint = self._select_endpoint(call.affinity, started_at)
+        endpoint = call.affinity.endpoint = self._select_endpoint(call, started_at)
         all_headers = {**self._headers, **self._binding.get_headers(), **(headers or {})}
         request = (method, path, body, all_headers)
         connection, readings = None, endpoint.clock_readings
@@ -214,7 +220,7 @@ class Transport:
                 clock_ids.add(clock_id)
                 connection = None
         except (OSError, HTTPException) as error:
-            endpoint.failed_at = time.monotonic()
+            endpoint.failed_at, endpoint.has_no_response = time.monotonic(), True
             is_unknown = is_mutation and connection is not None
             error_class = OutcomeUnknownError if is_unknown else UnavailableError
             raise error_class(f"endpoint {endpoint.url}: {error}") from error
