@@ -51,6 +51,8 @@ type reading struct {
 	collectionCount int64
 }
 
+func (r reading) hasExcess() bool { return r.runtime-r.runtimeLimit > maxExcessBytes }
+
 // getMargin is the part of the limit that is kept free for sudden growth.
 func (p Plan) getMargin() int64 { return max(p.Limit/25, 10*mebibyte) }
 
@@ -114,6 +116,7 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 			runtime.GC()
 		}
 		interval, isNearLimit := farInterval, current.resident > p.Limit-4*p.getMargin()
+		requests.input.runtimeCapacity.Store(p.computeRuntimeCapacity(current))
 		requests.input.isActive.Store(isNearLimit)
 		if withheld > 0 || isNearLimit {
 			interval = nearInterval
@@ -130,7 +133,7 @@ func (p Plan) RunGovernor(ctx context.Context, requests *Budget, getResidentByte
 func CollectExcessGarbage() {
 	collectionMutex.Lock()
 	defer collectionMutex.Unlock()
-	if current := readRuntime(); current.runtime-current.runtimeLimit > maxExcessBytes {
+	if readRuntime().hasExcess() {
 		debug.FreeOSMemory()
 	}
 }
