@@ -16,11 +16,16 @@ type DigestsServer struct {
 func NewDigestsServer(service *Service) *DigestsServer { return &DigestsServer{service: service} }
 
 // GetDigests implements peerpb.DigestsServer.
-func (s *DigestsServer) GetDigests(_ context.Context, request *peerpb.GetDigestsRequest) (*peerpb.GetDigestsResponse, error) {
+func (s *DigestsServer) GetDigests(ctx context.Context, request *peerpb.GetDigestsRequest) (*peerpb.GetDigestsResponse, error) {
 	data := s.service.data.Load()
 	if data == nil {
 		return nil, errNoReplicas
 	}
+	release, err := s.service.descriptions.waitForRoom(ctx, len(request.GetShardIds()))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	response := &peerpb.GetDigestsResponse{}
 	for _, id := range request.GetShardIds() {
 		if replica := data.Replicas.Get(id); replica != nil {

@@ -52,7 +52,14 @@ func (s *Service) estimateSchedulerDelay(data *Data) time.Duration {
 }
 
 // GetReport implements peerpb.DataServer.
-func (s *Service) GetReport(context.Context, *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+func (s *Service) GetReport(ctx context.Context, _ *peerpb.GetReportRequest) (*peerpb.NodeReport, error) {
+	if data := s.data.Load(); data != nil {
+		release, err := s.descriptions.waitForRoom(ctx, len(data.Replicas.List()))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	report, usage := s.newReport(), s.getSample().getUsage()
 	report.MemoryBytes, report.PeakMemoryBytes = usage.ResidentBytes, usage.PeakResidentBytes
 	if s.config.CompleteReport != nil {

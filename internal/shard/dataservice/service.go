@@ -66,6 +66,7 @@ type Service struct {
 	filters *memory.Budget
 	// verification admits one Verify at a time.
 	verification *semaphore.Weighted
+	descriptions descriptionLimit
 	listingSizes listingSizes
 	audits       auditBudget
 	cacheMisses  cacheMissTracker
@@ -77,6 +78,7 @@ func New(config Config) *Service {
 	s.unindexed = builder.NewUnindexedCache(int(config.UnindexedBytes))
 	s.filters = memory.NewBudget("filter memory", max(config.MemoryLimit/filterBudgetDivisor, record.MaxDecodedFilterBytes))
 	s.verification = semaphore.NewWeighted(1)
+	s.descriptions = newDescriptionLimit(config.MemoryLimit)
 	s.exchange = newReportExchange(s)
 	return s
 }
