@@ -229,11 +229,15 @@ func TestUnavailableShardDelaysNoOtherInALimitedCall(t *testing.T) {
 			puts[i].Payload = strconv.Quote(strings.Repeat("x", smallChunkBytes))
 		}
 		limitCalls := func() { f.callSize.current.Store(&timedLimit{smallChunkBytes, time.Now()}) }
-		start, expectedCount := time.Now(), 0
 		f.change(func(data *fakeData) {
 			for _, shard := range data.shards {
 				shard.electLeader(3)
 			}
+		})
+		f.writeBatch("routes", puts...)
+		start, timelyCount := time.Now(), 0
+		f.change(func(data *fakeData) {
+			clear(data.rows)
 			data.refuse = func(_ transport.NodeID, shard *fakeShard) *apierror.Error {
 				if shard == data.shards[0] {
 					return apierror.New(apierror.Unavailable, "no majority")
@@ -243,7 +247,7 @@ func TestUnavailableShardDelaysNoOtherInALimitedCall(t *testing.T) {
 			data.beforeCall = func(fakeCall) { limitCalls() }
 			data.afterCall = func(fakeCall) error {
 				if time.Since(start) < retryTimeout/2 {
-					expectedCount = len(data.rows)
+					timelyCount = len(data.rows)
 				}
 				return nil
 			}
@@ -251,7 +255,7 @@ func TestUnavailableShardDelaysNoOtherInALimitedCall(t *testing.T) {
 		limitCalls()
 		appliedCodes := slices.DeleteFunc(listCodes(f.writeBatch("key", puts...)), func(code apierror.Code) bool { return code != noError })
 		require.NotEmpty(t, appliedCodes)
-		require.Len(t, appliedCodes, expectedCount)
+		require.Len(t, appliedCodes, timelyCount)
 	})
 }
 

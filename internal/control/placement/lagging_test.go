@@ -120,6 +120,7 @@ func TestSlowNodeTakesReplicasThatNoOtherCan(t *testing.T) {
 		s := newSimulation(t, 1, nil, 4, 3).initialize(4, 1000)
 		slow := s.stopIndexing(0)
 		s.converge()
+		require.Empty(t, s.listShardsOn(slow.ID))
 		slow.CannotCatchUp, s.nonServingNode = false, 0
 		if isDecommission {
 			require.NoError(t, s.CheckDecommission(s.Nodes[1].ID))
