@@ -20,6 +20,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Peers that are slow, cut off or half connected](peer-faults.md)
 - [Slow nodes](slow-nodes.md)
 - [Measuring slowness by time](slowness-by-time.md)
+- [The first seconds of a slow machine](onset-of-slowness.md)
 - [Replicas that cannot catch up](lagging-replicas.md)
 - [The first milliseconds after a leader crashes](crash-failover.md)
 

@@ -20,6 +20,24 @@ These were decided by reasoning.
 | Why does it not get them back? | The metadata has a mark, which the node's restart clears. | Without replicas it neither lags nor seems slow, so any timeout would copy the node back and forth. |
 | What prevents a storm? | One node at a time, onto nodes with free processors, and none while over a quarter are impaired. | A limit on processors alone misses time that a host withholds. In an overload, one node of each copyset lags, which is a third. |
 
+## The limit on an overload
+
+A replica with a tenth of its majority's rate held an overload to 85% of that, unless its machine was found slow. It then gained, and so would never have been replaced.
+A replica that was present all along now limits writes only if it has half of the drain rate. One that makes up for a silence or a rebuild keeps the floor of 5% until it has caught up.
+
+One floor for both was rejected. The estimated drain rate was about 1.5 times the achieved one on three nodes of one core, and a returning replica has no hints, so a healthy one could stay behind for a whole overload.
+
+| test | now | why |
+|---|---|---|
+| `TestSlowReplicaGainsDespiteAnOverestimatedRate` | `TestSlowReplicaLimitsAnOverloadOnlyUntilItHasCaughtUp` has the same backlog, deadline and floor, which it checks each second. It then requires the majority's full rate. | The replica no longer stays caught up at the majority's cost. |
+| Its former load, which the majority can take | `TestSlowReplicaCatchesUpAsSoonAsTheLoadAllows` permits no refusal, no wait, and 10 ms beyond the time that the replica's spare capacity needs. | That load had no test of the catch-up. |
+| `TestMinorityStopsLimitingWritesAfterAnOverload` | Its replica of 40% first pauses. | It would otherwise limit nothing. |
+
+## Measurement
+
+Four node processes on 4 cores of an AMD EPYC took 5,000 changes a second, with `--replace-after 20s`. One was stopped for 95% of the time, in bursts of 100 ms.
+In one run it was marked after 48 s, and had no replica 15 s later. No write was refused, no answer was wrong, and `verify` passed.
+
 ## Left
 
 - A cluster without room, such as one of three nodes, keeps the replica. It is still a vote and a copy of the records.

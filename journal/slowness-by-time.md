@@ -71,7 +71,7 @@ Two nodes of one copyset were stopped for 65% of the time, in bursts of 150 ms, 
 
 ## Left
 
-- **A new slowness misses the target for writes.** Those that reach the node before its verdict wait for it, and one second is a tenth of the period. A quicker verdict would move leaderships at every stall of an ordinary machine.
+- **A new slowness misses the target for writes.** Those that reach the node before its verdict wait for it, and one second is a tenth of the period. A quicker verdict would move leaderships at every stall of an ordinary machine. [A later comparison](onset-of-slowness.md) stops the node at the same moment.
 - A reboot forgets the verdict, and so does a container whose run directory is not kept.
 - Only writes count as load, so a node that is slow only under reads returns after its recovery time.
 - A leader resigns when both followers stall for 500 ms at once, although it is the best of the three.

@@ -22,3 +22,14 @@ On four shared cores, with `strace` delaying the syncs, 90 batches a second had 
 
 **Tests.** `TestWriteIsNotHedgedWhereAllWritesAreSlow`, `TestSilentEndpointIsHedgedAfterSlowWrites` and `TestFurtherEntriesFollowOnlyWhileCommitsAreSlow`.
 In three runs of the script no batch failed, and the median was 660 to 690 ms. On 12 idle cores none failed at 90 a second, with medians of 820 and 930 ms, and 1,160 without the further entries.
+
+**A later attempt.** d5efe4a9 exempted the uncommitted writes from up to half of each window while syncs were slow. Three nodes on 4 cores of an AMD EPYC were offered 24,000 changes a second of `churn`,
+with 200 ms more for each sync of two, in three alternating runs:
+
+| | without | with |
+|---|---|---|
+| accepted changes/s | 15,751, 10,499, 10,587 | 13,644, 9,841, 17,356 |
+| highest lag | 1.3, 1.5, 1.1 s | 2.4, 4.4, 2.7 s |
+
+It gained nothing that these runs can tell from noise, and spent most of the lag bound's slack, so it was removed. Those nodes had 4 GiB.
+With 512 MiB both builds accepted 6,000 a second, and the window was under half full in the one that logged it. The limit there is probably the memory for requests in progress, which also grows with their latency.

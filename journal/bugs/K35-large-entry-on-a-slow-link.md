@@ -47,6 +47,7 @@ Each row is one run of four batches of 60 KB records, sent to n0, n1, n2 and n0,
 In one run of that row on a busy machine, 28 of 200 records succeeded before, with 718 elections. Afterwards all did, with 190 elections, of which 6 were in the fourth batch. A batch took 13 to 31 s.
 
 **What remains.** Each node learns the limit from one failure, which causes elections. Starting with a low limit would avoid it, but a cluster whose commits take over 100 ms would then never raise the limit.
+A limit also stops the combining of calls, so a node that restarted in an overload would stay slow. That is worse than one round of elections on links of a few Mbit/s.
 
 **Tests.** `TestRetryAfterASlowUnknownOutcomeHasSmallerChunks`, `TestLimitedCallOmitsTheShardsWhoseRecordsDoNotFit` and `TestWriteCommitsOverLinksThatItsWholeBatchWouldBlock`.
 

@@ -9,3 +9,5 @@
 **Fix.** The file is saved on a goroutine of its own. A node also passes over a slow or suspect member, so two may build the same statistics for that time. An index with word terms needs no disk for a build.
 
 **Test.** `TestHungDiskDelaysOnlyTheFile`.
+
+**Later check.** The script still passes, and so it does with that node stopped for 90% of the time instead, in bursts of 50 ms or of 2 s. Each is one run.
