@@ -16,6 +16,16 @@ The search is greedy and the target's ranges are equal, so it is not proven to f
 
 **Cost.** `Init` has a new field. A node of an earlier release [refuses it](R60-init-fields-ignored.md), and then places shards as before.
 
-**Still open** for a target that exists before the restore: `h94_backup_exceeds_existing_cluster.py`. The fix above acts only at `Init`.
-Moves during the load cannot replace it: the other nodes had room for less than one shard, so they would need splits, which are permanent.
-What is left to try is to exchange the targets of the empty shards in `BeginRestore`, and to wait for those moves before the load.
+## A target that exists before the restore
+
+The fix above acted only on a new cluster, so the restore still failed after `init`. Moves near the end of the load cannot replace it: the other nodes had room for less than one shard,
+so they would need splits, which are permanent.
+
+**Fix.** `restore` sends the same `Init` to an existing cluster. If every node answers and none has a record, `Init` now exchanges the targets of the empty shards, and waits up to 20 s for the moves.
+Later moves overlap the start of the load. A backup of fewer than 1,000 records per node moves nothing. The script of the bug then passed in 3 of 3 runs.
+
+**Rejected.** In `BeginRestore`, the exchange would need a new field, which 0.6.0 refuses. A move is safe with any content, so it needs no reservation either.
+
+**Test.** The second case of `TestRestorePlacesUnevenShardsByTheirRecords`.
+
+**Cost.** That test's restore took 1.4 s instead of 0.6 s (one run). While a node is down, the refusal of a restore comes up to 20 s later.

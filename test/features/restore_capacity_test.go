@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,7 +53,7 @@ func TestIndexThatWasBuildingIsAddedAfterTheRestore(t *testing.T) {
 
 func TestRestorePlacesUnevenShardsByTheirRecords(t *testing.T) {
 	t.Parallel()
-	const shardCount, recordsPerShard = 6, 200
+	const shardCount, recordsPerShard = 6, 400
 	source, directory := startCluster(t, localcluster.Config{NodeCount: 1}, 1), t.TempDir()
 	remainingCounts := [shardCount]int{recordsPerShard, recordsPerShard, 0, 0, recordsPerShard, recordsPerShard}
 	var puts []*lagboundv1.Operation
@@ -63,18 +64,26 @@ func TestRestorePlacesUnevenShardsByTheirRecords(t *testing.T) {
 			puts = append(puts, &lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: id})
 		}
 	}
-	source.write(puts)
+	for batch := range slices.Chunk(puts, record.MaxBatchSize) {
+		source.write(batch)
+	}
 	source.requireSuccess("backup " + directory)
+	schema := source.getStatus().Schema
 	source.Kill()
 
-	target := startNodes(t, localcluster.Config{NodeCount: 4})
-	target.requireSuccess(fmt.Sprintf("restore --expect-nodes 4 --shards %d %s", shardCount, directory))
-	target.waitUntil("each node holds three of the four shards that have records", func() bool {
-		for _, node := range target.getStatus().Nodes {
-			if node.RecordCount != 3*recordsPerShard {
-				return false
+	for name, isExisting := range map[string]bool{"new cluster": false, "existing cluster": true} {
+		t.Run(name, func(t *testing.T) {
+			target := startNodes(t, localcluster.Config{NodeCount: 4})
+			if isExisting {
+				_, err := target.Init(t.Context(), &lagboundv1.InitRequest{Schema: schema, Shards: shardCount, ExpectNodes: 4})
+				require.NoError(t, err)
 			}
-		}
-		return true
-	})
+			target.requireSuccess(fmt.Sprintf("restore --expect-nodes 4 --shards %d %s", shardCount, directory))
+			target.waitUntil("each node holds three of the four shards that have records", func() bool {
+				return !slices.ContainsFunc(target.getStatus().Nodes, func(node *lagboundv1.NodeStatus) bool {
+					return node.RecordCount != 3*recordsPerShard
+				})
+			})
+		})
+	}
 }

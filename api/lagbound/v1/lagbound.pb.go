@@ -6571,7 +6571,7 @@ type InitRequest struct {
 	ExpectNodes uint32                 `protobuf:"varint,5,opt,name=expect_nodes,json=expectNodes,proto3" json:"expect_nodes,omitempty"`
 	// The fields that a new cluster declares without an index. An existing cluster keeps its indexes.
 	UnindexedFields []string `protobuf:"bytes,6,rep,name=unindexed_fields,json=unindexedFields,proto3" json:"unindexed_fields,omitempty"`
-	// The records that a new cluster will get in each of up to 1,024 equal ranges of key hashes. They only guide its placement.
+	// The records that an empty cluster will get in each of up to 1,024 equal ranges of key hashes. They only guide its placement.
 	ExpectedRecordCounts []uint64 `protobuf:"varint,7,rep,packed,name=expected_record_counts,json=expectedRecordCounts,proto3" json:"expected_record_counts,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

@@ -136,7 +136,12 @@ func (m *Manager) Init(ctx context.Context, request *lagboundv1.InitRequest) (cr
 		checkExplicitOptions(state, request)); err != nil {
 		return false, err
 	}
-	return state.ClusterID == clusterID, m.waitUntilServing(ctx)
+	if created = state.ClusterID == clusterID; !created {
+		if err := m.placeEmptyShards(ctx, options.expectedRecordCounts); err != nil {
+			return false, err
+		}
+	}
+	return created, m.waitUntilServing(ctx)
 }
 
 // createCluster makes one attempt to give this node a state.
@@ -195,9 +200,7 @@ func newInitialState(clusterID uint64, nodes []metadata.Node, options *initOptio
 		state.Shards = append(state.Shards, metadata.Shard{ID: state.AllocateShardID(), Range: keyRange})
 	}
 	model := metadata.NewModel(state, nil, nil)
-	for i := range model.Shards {
-		model.Shards[i].RecordCount = estimateRecordCount(options.expectedRecordCounts, i, len(model.Shards))
-	}
+	setExpectedRecordCounts(model, state, options.expectedRecordCounts)
 	model.PlaceInitially()
 	state.ApplyModel(model)
 	for _, shard := range state.ListGroups() {
@@ -209,17 +212,6 @@ func newInitialState(clusterID uint64, nodes []metadata.Node, options *initOptio
 		shard.Members = slices.Sorted(slices.Values(shard.Target))
 	}
 	return state
-}
-
-// estimateRecordCount returns the part of counts, which are of equal ranges, that falls into one of shardCount equal shards.
-func estimateRecordCount(counts []uint64, shardIndex, shardCount int) uint64 {
-	var sum float64
-	for i, count := range counts {
-		// In these units, a range has the length shardCount, and a shard len(counts).
-		overlap := min((i+1)*shardCount, (shardIndex+1)*len(counts)) - max(i*shardCount, shardIndex*len(counts))
-		sum += float64(count) * float64(max(0, overlap)) / float64(shardCount)
-	}
-	return uint64(min(sum, math.MaxUint32))
 }
 
 // checkSchema accepts an existing schema that has gained fields or embeddings since init.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
@@ -36,6 +37,6 @@ func TestInitPlacesUnevenShardsByTheirExpectedRecords(t *testing.T) {
 
 func TestExpectedRecordsAreDividedAmongOverlappingShards(t *testing.T) {
 	for i, expected := range []uint64{20, 110, 200} {
-		require.Equal(t, expected, estimateRecordCount([]uint64{30, 300}, i, 3))
+		require.Equal(t, expected, estimateRecordCount([]uint64{30, 300}, record.FullRange.Divide(3)[i]))
 	}
 }

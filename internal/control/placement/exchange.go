@@ -5,6 +5,20 @@ import "slices"
 // minExchangeGain is the share of the highest load that an exchange must remove, which bounds their number.
 const minExchangeGain = 0.001
 
+// ExchangeEmptyShards is the last step of PlaceInitially for a cluster that exists, and whose shards have reached their
+// Targets. Shard.RecordCount is the expected count. It may replace all nodes of a Target at once.
+func (c *Cluster) ExchangeEmptyShards() {
+	p := newPlanner(c)
+	isIncomplete := func(shard Shard) bool {
+		return len(shard.Target) != c.ReplicaCount ||
+			slices.ContainsFunc(shard.Target, func(id NodeID) bool { return !p.isEligible(id) })
+	}
+	if !slices.ContainsFunc(c.Shards, isIncomplete) {
+		p.exchangeTargets()
+		p.balanceLeaders()
+	}
+}
+
 // exchangeTargets swaps the nodes of shards with equal fractions, while that lowers the record count of the fullest node.
 // A cluster that has refused creates has fewer records in the shards of its busiest nodes, and its backup
 // fits only where those shards are on the busiest nodes again. No node's share of the key space changes.
