@@ -72,7 +72,8 @@ func (c *restoreCommand) Run(ctx context.Context, streams *streams) error {
 	case isRestored:
 		for _, field := range manifest.BuildingFields {
 			fmt.Fprintf(streams.stderr, "The index on %q was being built during the backup. "+
-				"If `lagbound status` shows it as dropped, it does not fit: make room, and run `lagbound index add`.\n", field)
+				"If `lagbound status` shows it as dropped, it does not fit, or another index was being built: "+
+				"make room or wait, and run `lagbound index add`.\n", field)
 		}
 		fmt.Fprintln(streams.stderr, describeRestoredExpiry(ctx, config.Client))
 		return c.printResult(streams, manifest, "Restored the backup.")

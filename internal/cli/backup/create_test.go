@@ -61,19 +61,24 @@ func (s observedStorage) WriteObject(ctx context.Context, name string, data []by
 	return errors.Join(err, s.Storage.WriteObject(ctx, name, data))
 }
 
-func newTestConfig(t *testing.T, service lagboundv1.LagboundServer, onPart func(name string, data []byte) error) Config {
+func connectToService(t *testing.T, service lagboundv1.LagboundServer, config client.Config) *client.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	lagboundv1.RegisterLagboundServer(server, service)
 	go server.Serve(listener) //nolint:errcheck // A failure fails the client's calls.
 	t.Cleanup(server.Stop)
-	connection, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}})
+	config.Endpoints = []string{listener.Addr().String()}
+	connection, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	return connection
+}
+
+func newTestConfig(t *testing.T, service lagboundv1.LagboundServer, onPart func(name string, data []byte) error) Config {
 	return Config{
-		Storage: observedStorage{directoryStorage{vfs.NewMem(), "/backup"}, onPart}, Client: connection,
-		Concurrency: 1, PartBytes: 1,
+		Storage: observedStorage{directoryStorage{vfs.NewMem(), "/backup"}, onPart},
+		Client:  connectToService(t, service, client.Config{}), Concurrency: 1, PartBytes: 1,
 	}
 }
 

@@ -123,8 +123,9 @@ func restoreBuildingIndexes(ctx context.Context, connection *client.Client, mani
 		_, err := connection.AddIndex(ctx, &lagboundv1.AddIndexRequest{
 			Field: field, Type: manifest.Fields[field], Weight: options.Weight, MeanLength: options.MeanLength,
 		})
-		// The records matter more than an index that their source did not have either.
-		if err != nil && !isCapacityRefusal(err) {
+		// The records matter more than an index that their source did not have either. A cluster builds one index at a
+		// time, and answers Overloaded while an earlier build runs or waits for memory, which may never end.
+		if err != nil && !isCapacityRefusal(err) && !hasLastCode(err, client.Overloaded) {
 			return fmt.Errorf("start the backfill of %q: %w", field, err)
 		}
 	}
@@ -214,8 +215,10 @@ func restorePart(
 	return sendBatch()
 }
 
-// isCapacityRefusal reports whether the last attempt of a call got CapacityExceeded. The unknown
-// outcome of an earlier attempt does not matter, because every step of a restore may be repeated.
-func isCapacityRefusal(err error) bool {
-	return client.GetCode(err) == client.CapacityExceeded || client.GetCode(errors.Unwrap(err)) == client.CapacityExceeded
+func isCapacityRefusal(err error) bool { return hasLastCode(err, client.CapacityExceeded) }
+
+// hasLastCode reports whether the last attempt of a call got code. The unknown outcome
+// of an earlier attempt does not matter, because every step of a restore may be repeated.
+func hasLastCode(err error, code client.Code) bool {
+	return client.GetCode(err) == code || client.GetCode(errors.Unwrap(err)) == code
 }
