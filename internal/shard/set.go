@@ -154,6 +154,9 @@ func (s *Set) createEmptyReplica(id uint64, keyRange record.Range, initial membe
 	return s.addReplica(state, s.config.Builder.Attach(state)), nil
 }
 
+// VerifyRaftLog is host.Host.VerifyLog.
+func (s *Set) VerifyRaftLog(ctx context.Context) error { return s.config.Host.VerifyLog(ctx) }
+
 // SetRecovering makes the node's replicas avoid leadership, or ends that.
 func (s *Set) SetRecovering(isRecovering bool) { s.config.Host.SetRecovering(isRecovering) }
 

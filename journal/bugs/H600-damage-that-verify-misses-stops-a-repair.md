@@ -6,7 +6,7 @@
 
 **Cause.** `verify` read only live records and saved results. A snapshot also reads the changes, and the cleaner reads garbage.
 
-**Fix.** `verify` reads the retained changes with their blobs, and checks every frame of the data log. It does not read the Raft log, in which damage caused only the repair of its node.
+**Fix.** `verify` reads the retained changes with their blobs, and checks every frame of the data log. [R978](R978-verify-misses-the-raft-log.md) added the Raft log.
 The suspicion that `verify` does not compare delete markers was wrong: `TestChecksumComparesDeleteMarkers` shows that it does.
 
 **Test.** `TestVerifySegmentsFindsDamageOutsideLiveRecords`.

@@ -21,6 +21,8 @@ On ext4 and XFS, 18,000 and 1,000 deletes succeeded before, and all did afterwar
 
 **Limit.** Freed blocks are exposed for the duration of one write. A program that retries without a pause wins some of them. Only files that are never freed would prevent that,
 and they would hold stale data beyond their end, which the store's formats do not allow.
+`k48_program_without_a_pause_takes_the_reserve.py` shows it: deletes stopped after 14,000 of 100,000 in one run. Treating such a program like [root](H380-root-program-defeats-disk-reserve.md) was considered,
+and not built: a node that only spends its reserve stops its deletes too, and would do so beside programs that it outlasts today.
 
 The programs that had reproduced H11, H12, H13 and L1 no longer exhaust the reserve. With reserve files truncated from outside, each reached its state again, and passed.
 

@@ -722,3 +722,5 @@
 - [H888: a part with an outdated embedding delayed the others of its combined call](H888-outdated-embedding-delays-combined-call.md)
 - [B921: at the start of an outage, `allow_partial` waited for seconds](B921-partial-search-waits-for-seconds.md)
 - [H922: reads without a gate made the Go client fail the reads of other shards](H922-reads-of-a-silent-shard-starve-gets.md)
+- [R977: a second unfinished index failed a restore](R977-second-building-index-fails-a-restore.md)
+- [R978: `verify` did not read the Raft log](R978-verify-misses-the-raft-log.md)

@@ -256,6 +256,15 @@ func (h *Host) fail(err error) {
 // its replicas count as behind: they hand over leadership and get none.
 func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }
 
+// VerifyLog reads the whole log. Damage stops the host, as it would at the next read or restart.
+func (h *Host) VerifyLog(ctx context.Context) error {
+	err := h.log.VerifySegments(ctx)
+	if errors.Is(err, wal.ErrCorrupt) {
+		h.fail(err)
+	}
+	return err
+}
+
 // LocateEntry returns where the data of a group's entry is durable. It returns false once the entry has left the log.
 func (h *Host) LocateEntry(id membership.GroupID, entry Entry) (wal.DataLocation, bool) {
 	return h.log.GetGroup(uint64(id)).LocateData(wal.EntryID{Index: entry.Index, Term: entry.Term}, len(entry.Data))

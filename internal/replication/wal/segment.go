@@ -143,8 +143,8 @@ type frameReader struct {
 	counter             uint64
 }
 
-// newFrameReader returns a reader whose current frame is the checkpoint.
-func newFrameReader(s *segment) (*frameReader, error) {
+// readHeader checks the header of s, and returns its unchecked sync marker, or nil if it has none.
+func (s *segment) readHeader() (marker []byte, err error) {
 	header := make([]byte, firstFrameOffset)
 	if err := s.readAt(header, 0); err != nil {
 		return nil, err
@@ -157,12 +157,24 @@ func newFrameReader(s *segment) (*frameReader, error) {
 		return nil, fmt.Errorf("%w: segment %d has version %d, and this build reads version %d",
 			safefile.ErrUnsupportedVersion, s.number, version, formatVersion)
 	}
+	if marker = header[segmentHeaderBytes:]; marker[0]&1 != 0 {
+		return nil, nil
+	}
+	return marker, nil
+}
+
+// newFrameReader returns a reader whose current frame is the checkpoint.
+func newFrameReader(s *segment) (*frameReader, error) {
+	marker, err := s.readHeader()
+	if err != nil {
+		return nil, err
+	}
 	info, err := s.file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	r := &frameReader{segment: s, fileSize: info.Size(), offset: int64(segmentHeaderBytes)}
-	if marker := header[segmentHeaderBytes:]; marker[0]&1 == 0 {
+	if marker != nil {
 		if !isValidHeader(marker) {
 			return nil, fmt.Errorf("%w: segment %d has an invalid sync marker", ErrCorrupt, s.number)
 		}

@@ -89,6 +89,9 @@ func (s *Service) Verify(ctx context.Context, request *peerpb.VerifyRequest) (*p
 	if err := s.config.Store.VerifySegments(ctx); err != nil {
 		return nil, apierror.From(err, apierror.Unavailable)
 	}
+	if err := data.Replicas.VerifyRaftLog(ctx); err != nil {
+		return nil, apierror.From(err, apierror.Unavailable)
+	}
 	for i, replica := range replicas {
 		// The builder has not compared the rows of a child. The coordinator's next attempt includes it.
 		if state := replica.GetState(); state.Range != ranges[i] {
