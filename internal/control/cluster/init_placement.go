@@ -70,7 +70,8 @@ func (m *Manager) confirmEmptiness(ctx context.Context) bool {
 
 // waitForMoves returns once no shard moves or splits, or when ctx ends.
 func (m *Manager) waitForMoves(ctx context.Context) {
-	for m.GetState().HasPendingChanges() && concurrent.WaitForEvent(ctx, nil, initRetryInterval) {
+	for ctx.Err() == nil && m.GetState().HasPendingChanges() {
+		concurrent.WaitForEvent(ctx, nil, initRetryInterval)
 	}
 }
 
