@@ -105,7 +105,10 @@ func TestRepeatKeepsItsResultThroughChangesOfEmbeddings(t *testing.T) {
 	}
 	expected := sendWrites("first")
 	require.NotContains(t, strings.Join(expected, ""), `"error"`)
-	for _, command := range []string{"embedding drop default", "embedding drop v2", "embedding add v2 --dimensions 3"} {
+	for _, command := range []string{
+		"embedding drop default", "embedding drop v2", "embedding add v2 --dimensions 3",
+		"embedding add v3 --dimensions 2", "embedding drop v3", "embedding add v4 --dimensions 2", "embedding drop v4",
+	} {
 		c.waitUntil(command, func() bool { // An add waits for the previous build.
 			status, _, _ := runCommand(c.addFlags(command))
 			return status == 0

@@ -31,6 +31,9 @@ func (m *Manager) AddEmbedding(ctx context.Context, embedding record.EmbeddingSp
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "%v", err)
 		}
+		if err := state.CheckEmbeddingChangeRate(time.Now()); err != nil {
+			return err
+		}
 		if err := m.checkBuildLimit(ctx, previous); err != nil {
 			return err
 		}

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
 )
 
 const (
-	maxFormerEmbeddingSets = 4
+	// maxRecentChangeCount bounds the changes within the retention of saved results, up to the last add.
+	maxRecentChangeCount = 32
+	// maxFormerEmbeddingSets has room for the drop of every embedding after that add, so that no drop is refused.
+	maxFormerEmbeddingSets = maxRecentChangeCount + record.MaxEmbeddingCount
 	// formerEmbeddingsRetention exceeds that of the saved results of idempotency keys.
 	formerEmbeddingsRetention = time.Hour
 )
@@ -31,6 +36,19 @@ func (s *State) RecordFormerEmbeddings(previous *record.Schema, now time.Time) {
 		keptCount := min(len(s.FormerEmbeddings), maxFormerEmbeddingSets-1)
 		s.FormerEmbeddings = slices.Concat([]FormerEmbeddings{former}, s.FormerEmbeddings[:keptCount])
 	}
+}
+
+// CheckEmbeddingChangeRate refuses the add of an embedding if s could then forget a set that a saved result needs.
+func (s *State) CheckEmbeddingChangeRate(now time.Time) error {
+	if len(s.FormerEmbeddings) < maxRecentChangeCount {
+		return nil
+	}
+	expiresAt := time.Unix(s.FormerEmbeddings[maxRecentChangeCount-1].ReplacedAt+1, 0).Add(lagboundv1.KeyRetention)
+	if !now.Before(expiresAt) {
+		return nil
+	}
+	return apierror.NewOverloaded(time.Second, "embeddings were added or dropped %d times within %s, which is the limit; "+
+		"the next can be added in %s", maxRecentChangeCount, lagboundv1.KeyRetention, expiresAt.Sub(now).Round(time.Second))
 }
 
 // ListFormerSchemas returns the schema with each set of embeddings under which a saved result may have been encoded.
