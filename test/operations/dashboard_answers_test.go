@@ -191,6 +191,41 @@ func TestFacetCountsPredictAClickAfterACorrection(t *testing.T) {
 	require.Equal(t, "sellerann9bo4", b.getText("#facets"))
 }
 
+// W923
+func TestClickKeepsTheMatchOfATextFilterAndOfAHybridSearch(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	b.openListings(slices.Concat(repeatListing(1, "green silk jacket", "ann"), repeatListing(3, "black jacket", "ann"),
+		repeatListing(2, "blank jacket", "bo"), repeatListing(1, "green silk", "cy"))...)
+	waitUntil(t, func(collect *assert.CollectT) {
+		b.searchText("jakcet")
+		require.Contains(collect, b.getText("#result-summary"), "of 6 ")
+	})
+	b.searchText("")
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+	for _, filter := range []string{
+		`{"$text": "black jakcet"}`, `{"$text": "black"}`, `{"$text": {"query": "black", "match": "any"}}`,
+		`{"$id": {"not_in": ["$text"]}, "$text": {"query": "black jacket", "match": "auto"}, "$or": [{}]}`,
+	} {
+		require.Contains(t, b.runSearch("", filter), "No record matches", filter)
+		require.Contains(t, b.getText("#result-summary"), "0 found", filter)
+		require.Equal(t, "sellerann3bo", b.getText("#facets"), filter)
+	}
+	b.evaluate(t, "document.getElementById('text').value = 'jacket'")
+	b.runSearch("", `{"$text": "black"}`)
+	require.Equal(t, "sellerann3bo", b.getText("#facets"))
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+	require.Contains(t, b.getText("#result-summary"), "3 found")
+
+	// Only the target has all words, and the search cannot return it.
+	b.evaluate(t, "document.getElementById('text').value = 'green silk jacket'")
+	b.runSearch("m0", "")
+	expectedFacets := b.getText("#facets")
+	b.clickAndWait(`#facets input[data-key*="cy"]`)
+	require.Equal(t, expectedFacets, b.getText("#facets"))
+	require.Contains(t, b.getText("#text-notes"), "has all of the words")
+}
+
 func TestTextIsShownAsWrittenAndKeywordsUnambiguously(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

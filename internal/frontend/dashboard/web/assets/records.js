@@ -1,6 +1,6 @@
 // Parses the response of a query or search without changing a value.
 
-const TOKEN_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s"{}[\]:,]+/g;
+export const TOKEN_PATTERN = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s"{}[\]:,]+/g;
 const RECORD_DEPTH = 3;
 
 // Returns the response. In its records, payload is its JSON text and each int64 field is a BigInt.

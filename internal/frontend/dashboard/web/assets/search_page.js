@@ -9,12 +9,21 @@ const MAX_RANKED_COUNT = 1000;
 
 // The cluster chooses the corrections, and between all and any words, by the whole filter. That choice is made without
 // the checked values here, so that checking one only narrows the results, to the count beside it.
-async function fetchInterpretation({ path, uncheckedBody }) {
-  if (!uncheckedBody) return { textOptions: {} };
-  const { text_match: match, corrections = {} } = JSON.parse(await callApi(path, uncheckedBody));
-  // No narrower filter has a record with all words either, so it gets the same corrections.
-  if (match === "any") return { textOptions: {} };
-  return { textOptions: { match, typos: Object.keys(corrections).length > 0 }, corrections };
+async function fetchInterpretation({ typedQueries, selections, encodeUnchecked }) {
+  if (selections.length === 0) return { queries: typedQueries };
+  const interpretation = { queries: {} };
+  // The cluster resolves the filter's text first.
+  for (const name of ["$text", "text"]) {
+    const query = interpretation.queries[name] = typedQueries[name];
+    if (!query) continue;
+    const response = await callApi(...encodeUnchecked(interpretation.queries));
+    const { text_match: match, corrections = {} } = JSON.parse(response);
+    // After a fallback, no narrower filter has a record with all words either, so it gets the same corrections.
+    const isFallback = match === "any" && query.match !== "any";
+    if (!isFallback) interpretation.queries[name] = { ...query, match, typos: Object.keys(corrections).length > 0 };
+    if (!isFallback || interpretation.corrections) interpretation.corrections = corrections;
+  }
+  return interpretation;
 }
 
 const countCorrections = (corrections = {}) => Object.values(corrections).flat().length;
@@ -28,7 +37,7 @@ async function fetchEmptyPage(request, interpretation, page) {
   const facets = {};
   let isEstimated = false;
   for (const [field] of request.selections) {
-    const unchecked = parsePage(await callApi(request.path, request.encodeFacet(interpretation.textOptions, field)));
+    const unchecked = parsePage(await callApi(request.path, request.encodeFacet(interpretation.queries, field)));
     if (hasAddedCorrections(unchecked, interpretation)) continue;
     facets[field] = unchecked.facets[field];
     isEstimated ||= Boolean(unchecked.estimated);
@@ -41,14 +50,14 @@ async function fetchEmptyPage(request, interpretation, page) {
 // and the interpretation of the first page. The result has the response's members and those that follow from them.
 export async function fetchPage(request, position) {
   const interpretation = position.interpretation ?? await fetchInterpretation(request);
-  const { textOptions } = interpretation;
-  let page = parsePage(await callApi(request.path, request.encodePage(textOptions, position.cursor)));
+  const { queries } = interpretation;
+  let page = parsePage(await callApi(request.path, request.encodePage(queries, position.cursor)));
   if (!request.isHybrid && hasAddedCorrections(page, interpretation)) page = await fetchEmptyPage(request, interpretation, page);
   const end = position.offset + page.records.length;
   const isExact = request.isCounted && !page.estimated;
   // Each full page of a search has a cursor, also the last.
   const hasNext = Boolean(page.next_cursor) && (!request.isRanked || (isExact && page.count > end)
-    || JSON.parse(await callApi(request.path, request.encodeNextRecord(textOptions, page.next_cursor))).records.length > 0);
+    || JSON.parse(await callApi(request.path, request.encodeNextRecord(queries, page.next_cursor))).records.length > 0);
   return {
     ...page,
     offset: position.offset,

@@ -1,6 +1,7 @@
 // Builds the request of a results page from the search form.
 
 import { getElement } from "./dom.js";
+import { TOKEN_PATTERN } from "./records.js";
 
 const SAMPLE_SIZE = 10000;
 
@@ -25,6 +26,22 @@ function parseTarget(target) {
 function addMembers(objectText, members) {
   const texts = [objectText, JSON.stringify(members)].map((text) => text.slice(1, -1).trim());
   return `{${texts.filter(Boolean).join(", ")}}`;
+}
+
+// Returns objectText with another value for its member name, and the text of the other members unchanged.
+function replaceMember(objectText, name, value) {
+  let depth = 0;
+  let previous = "";
+  let valueStart;
+  for (const { 0: token, index } of objectText.matchAll(TOKEN_PATTERN)) {
+    if (depth === 1 && token === ":" && JSON.parse(previous) === name) valueStart = index + 1;
+    if (depth === 1 && valueStart && (token === "," || token === "}")) {
+      return objectText.slice(0, valueStart) + JSON.stringify(value) + objectText.slice(index);
+    }
+    depth += Number(token === "{" || token === "[") - Number(token === "}" || token === "]");
+    previous = token;
+  }
+  return objectText;
 }
 
 // Returns the conditions without which the count and the facets of a vector search include records that it cannot return.
@@ -57,15 +74,20 @@ export function buildRequest(allFacets) {
   // The count of a hybrid search omits the records that only the embedding finds.
   const countedFilter = !target ? typedFilter : !text && addConditions(typedFilter, getRankableConditions(likeId, using));
   const baseFilter = countedFilter || typedFilter;
-  const encodeFilter = (uncheckedField) => addMembers(baseFilter, Object.fromEntries(
-    selections.filter(([field]) => field !== uncheckedField).map(([field, values]) => [field, { in: values }])));
+  const { $text: typedText } = typedConditions;
+  const typedQueries = {
+    $text: typeof typedText === "string" ? { query: typedText } : typedText,
+    text: text ? { query: text } : undefined,
+  };
+  const encodeFilter = ({ $text }, checked) => addMembers($text ? replaceMember(baseFilter, "$text", $text) : baseFilter,
+    Object.fromEntries(checked.map(([field, values]) => [field, { in: values }])));
   const isRanked = Boolean(text || target);
   const sizeKey = isRanked ? "k" : "limit";
   const pageSize = getElement("limit").valueAsNumber;
   const consistency = getElement("consistency").value;
-  const encodeBody = (textOptions, options, uncheckedField) =>
-    addMembers(`{"filter": ${encodeFilter(uncheckedField)}${embedding ? `, "embedding": ${embedding}` : ""}}`,
-      { text: text ? { query: text, ...textOptions } : undefined, like_id: likeId, using, consistency, ...options });
+  const encodeBody = (queries, options, checked = selections) =>
+    addMembers(`{"filter": ${encodeFilter(queries, checked)}${embedding ? `, "embedding": ${embedding}` : ""}}`,
+      { text: queries.text, like_id: likeId, using, consistency, ...options });
   // One value more than is shown reveals that there are more.
   const getFacetOptions = () => facets.map(({ field, limit }) => [field, { limit: limit + 1, exclude_own_filter: true }]);
   return {
@@ -77,10 +99,13 @@ export function buildRequest(allFacets) {
     isHybrid: Boolean(text && target),
     isCounted: Boolean(countedFilter),
     hasTypedFilter: Object.keys(typedConditions).length > 0,
-    // This finds how the words match without the checked values.
-    uncheckedBody: text && selections.length > 0
-      && addMembers(`{"filter": ${baseFilter}}`, { text, k: 1, consistency: "strong" }),
-    encodePage: (textOptions, cursor) => encodeBody(textOptions, {
+    // The functions below take these text queries, perhaps with further options.
+    typedQueries,
+    // Returns the path and the body that find how the words match without the checked values.
+    encodeUnchecked: (queries) => (target || queries.text
+      ? ["v1/search", encodeBody(queries, { k: 1, consistency: "strong" }, [])]
+      : ["v1/query", encodeBody(queries, { limit: 1, consistency: "strong" }, [])]),
+    encodePage: (queries, cursor) => encodeBody(queries, {
       [sizeKey]: pageSize,
       cursor,
       count: true,
@@ -88,11 +113,11 @@ export function buildRequest(allFacets) {
       sample_size: SAMPLE_SIZE,
       profile: true,
     }),
-    encodeFacet: (textOptions, field) => encodeBody(textOptions, {
+    encodeFacet: (queries, field) => encodeBody(queries, {
       [sizeKey]: 1,
       facets: Object.fromEntries(getFacetOptions().filter(([name]) => name === field)),
       sample_size: SAMPLE_SIZE,
-    }, field),
-    encodeNextRecord: (textOptions, cursor) => encodeBody(textOptions, { [sizeKey]: 1, cursor, consistency: "strong" }),
+    }, selections.filter(([name]) => name !== field)),
+    encodeNextRecord: (queries, cursor) => encodeBody(queries, { [sizeKey]: 1, cursor, consistency: "strong" }),
   };
 }
