@@ -60,6 +60,8 @@ type rpc[Request, Response any] struct {
 	options []grpc.CallOption
 	// operations has the state of each operation in the request of a write.
 	operations []*operationState
+	// sendAsPart, unless it is nil, replaces each call that is not a hedge.
+	sendAsPart func(context.Context) outcome[Response]
 
 	state        retry.State
 	firstFailure int64
@@ -103,6 +105,9 @@ func (o outcome[Response]) getOperationFailure(index int) *Error {
 
 // send makes one gRPC call and updates the health of target.
 func (r *rpc[Request, Response]) send(ctx context.Context, target *endpoint, options ...grpc.CallOption) outcome[Response] {
+	if r.sendAsPart != nil && r.hedged == nil {
+		return r.sendAsPart(ctx)
+	}
 	// Reads that wait for an unavailable shard must leave slots to those of the other shards.
 	if r.kind == readCall && (r.hedged != nil || r.lastUnavailable != nil) {
 		defer target.repeatedReadCount.Add(-1)

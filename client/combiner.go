@@ -8,12 +8,13 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/combining"
 )
 
 type (
-	writeCombiner = combining.Combiner[queueKey, *writePart, combinedOutcome]
-	writeQueue    = combining.Queue[queueKey, *writePart, combinedOutcome]
+	writeCombiner = combining.Combiner[queueKey, *writePart, writeOutcome]
+	writeQueue    = combining.Queue[queueKey, *writePart, writeOutcome]
 )
 
 // queueKey separates the requests that could delay or fail each other.
@@ -21,25 +22,17 @@ type queueKey struct {
 	leader *endpoint
 	// shardSet is a hash of the request's shards.
 	shardSet uint64
-	// A node refuses a request that consists of deletes last.
-	isDeleteOnly bool
+	profile  admission.WriteProfile
 }
 
 // writePart is the request of one write in a combined call.
 type writePart struct {
 	lagboundv1.WritePart
 	// encoded is a WriteRequest with only the operations. The caller may change those after it has stopped waiting.
-	encoded   []byte
-	startedAt time.Time
+	encoded             []byte
+	startedAt, deadline time.Time
 	// firstIndex is set when the call is sent.
 	firstIndex int
-}
-
-// combinedOutcome is that of one attempt for each part.
-type combinedOutcome struct {
-	writeOutcome
-	// states records what the hedges may have applied.
-	states []operationState
 }
 
 // canCombine reports whether the requests of a write with ctx may share calls.
@@ -61,18 +54,21 @@ func sendCombined(ctx context.Context, remote *writeRPC, queue *writeQueue, code
 	if part.encoded, err = codec.encodeOperations(request.Operations, 0); err != nil {
 		return remote.sendAttempt(ctx)
 	}
+	part.deadline, _ = ctx.Deadline()
+	// Each part is hedged by itself, so that no hedge carries a part whose caller has stopped waiting.
+	attempt := *remote
+	attempt.sendAsPart = func(ctx context.Context) writeOutcome { return submitPart(ctx, remote, queue, part, size) }
+	return attempt.sendAttempt(ctx)
+}
+
+// submitPart is remote.send to the leader of queue, for the request that part has encoded.
+func submitPart(ctx context.Context, remote *writeRPC, queue *writeQueue, part *writePart, size combining.Size) writeOutcome {
 	combined, isSent, err := queue.Submit(ctx, part, size)
-	if err != nil {
-		code := Unavailable
-		if isSent {
-			code = OutcomeUnknown
-		}
-		return writeOutcome{failure: newError(code, "endpoint %s: %s", remote.target.address, err)}
-	}
-	for i, state := range remote.operations {
-		state.mayBeApplied = state.mayBeApplied || combined.states[part.firstIndex+i].mayBeApplied
-	}
 	switch {
+	case err != nil && isSent:
+		return writeOutcome{failure: newError(OutcomeUnknown, "endpoint %s: %s", remote.target.address, err)}
+	case err != nil:
+		return writeOutcome{failure: newError(Unavailable, "endpoint %s: %s", remote.target.address, err)}
 	case combined.failure == nil:
 		results := combined.response.Results[part.firstIndex:][:part.OperationCount]
 		return writeOutcome{response: &lagboundv1.WriteResponse{Results: results}}
@@ -81,28 +77,26 @@ func sendCombined(ctx context.Context, remote *writeRPC, queue *writeQueue, code
 	default:
 		// The cause may be in another part, or the node may be of an earlier release.
 		queue.Pause()
-		return remote.sendAttempt(ctx)
+		return remote.send(ctx, remote.target)
 	}
 }
 
-// sendParts makes the attempt of a combined call.
-func (c *Client) sendParts(ctx context.Context, key queueKey, parts []*writePart) combinedOutcome {
+// sendParts makes a combined call.
+func (c *Client) sendParts(ctx context.Context, key queueKey, parts []*writePart) writeOutcome {
 	request := &lagboundv1.WriteRequest{Parts: make([]*lagboundv1.WritePart, len(parts))}
 	encoded := make([][]byte, len(parts))
 	startedAt, operationCount := parts[0].startedAt, 0
 	for i, part := range parts {
 		request.Parts[i], encoded[i], part.encoded = &part.WritePart, part.encoded, nil
 		part.firstIndex, operationCount = operationCount, operationCount+int(part.OperationCount)
+		part.TimeoutMs = uint32(max(time.Until(part.deadline), 0).Milliseconds() + 1)
 		// A node must refuse the call if any part is outdated.
 		if part.startedAt.Before(startedAt) {
 			startedAt = part.startedAt
 		}
 	}
 	request.ProtoReflect().SetUnknown(slices.Concat(encoded...))
-	remote, states := (&writeCall{client: c}).newRPC(ctx, key.leader), make([]operationState, operationCount)
-	remote.target, remote.request, remote.operations = key.leader, request, make([]*operationState, operationCount)
-	for i := range states {
-		remote.operations[i] = &states[i]
-	}
-	return combinedOutcome{remote.sendAttempt(context.WithValue(ctx, callStartKey{}, startedAt)), states}
+	remote := (&writeCall{client: c}).newRPC(ctx, key.leader)
+	remote.request, remote.operations = request, make([]*operationState, operationCount) // send only counts them.
+	return remote.send(context.WithValue(ctx, callStartKey{}, startedAt), key.leader)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -32,16 +33,14 @@ func (s *fakeStore) applyParts(
 }
 
 // newCombiningClient returns a client whose puts wait until they fill a call, as if many slow writes were in progress.
-func newCombiningClient(t *testing.T, config Config, node *fakeNode) *Client {
+func newCombiningClient(t *testing.T, config Config, node *fakeNode, otherAddresses ...string) *Client {
 	node.store.routes = []*lagboundv1.Route{{GrpcAddress: node.start(t).address}}
 	config.Timeout = MaxWriteTimeout
-	client := newTestClient(t, config, node.address)
+	client := newTestClient(t, config, append([]string{node.address}, otherAddresses...)...)
 	require.Eventually(t, func() bool { return len(client.router.getTable(routeTTL)) > 0 }, time.Minute, time.Millisecond)
 	client.pool.binding.acceptsWriteParts.Store(true)
 	client.combiner.MaxInterval = 30 * time.Second
-	partition := leaderPartition{
-		groups: []*idGroup{{operations: []*operationState{{operation: newPut("a", "")}}}}, firstHashes: []uint64{0},
-	}
+	partition := leaderPartition{commands: []shardCommand{{operationCount: 1, hasPutOrPatch: true}}}
 	var queue *writeQueue
 	for range combining.ConcurrentCallCount + 1 {
 		queue = client.combiner.Join(partition.getQueueKey(client.pool.configured[0]))
@@ -75,6 +74,9 @@ func writeTogether(t *testing.T, client *Client) (codes [partCount][]Code) {
 func TestConcurrentWritesShareACallAndKeepTheirResults(t *testing.T) {
 	node := &fakeNode{store: newFakeStore()}
 	node.onWrite = func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		for _, part := range request.Parts {
+			assert.InDelta(t, MaxWriteTimeout.Milliseconds(), part.TimeoutMs, float64(time.Minute.Milliseconds()))
+		}
 		return node.store.applyParts(request, func(operation *lagboundv1.Operation) *apierror.Error {
 			if operation.Id == "1" && operation.Payload == "1" {
 				return apierror.New(apierror.VersionConflict, "injected")
@@ -128,4 +130,46 @@ func TestPartThatIsCanceledWhileItWaitsIsNotSent(t *testing.T) {
 	_, err := client.Put(ctx, &lagboundv1.PutRequest{Id: "canceled"})
 	require.Equal(t, Unavailable, GetCode(err))
 	require.Zero(t, node.callCount.Load())
+}
+
+// A hedge of the whole call would send a part after its caller has stopped waiting, and has perhaps written again.
+func TestEachPartIsHedgedAlone(t *testing.T) {
+	t.Parallel()
+	store := newFakeStore()
+	leader, other := &fakeNode{store: store}, &fakeNode{store: store}
+	leader.onWrite = func(ctx context.Context, _ int64, _ *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	other.onWrite = func(_ context.Context, _ int64, request *lagboundv1.WriteRequest) (*lagboundv1.WriteResponse, error) {
+		assert.Empty(t, request.Parts)
+		return store.applyParts(request, nil), nil
+	}
+	codes := writeTogether(t, newCombiningClient(t, Config{}, leader, other.start(t).address))
+	require.Equal(t, [partCount][]Code{{0}, {0}, {0}, {0}, {0}}, codes)
+}
+
+// R924
+func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
+	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
+	leader := client.pool.configured[0]
+	// Each command is a shard's number of deletes and of puts.
+	getKey := func(commands ...[2]int) queueKey {
+		var partition leaderPartition
+		for shard, counts := range commands {
+			operations := []*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE}, newPut("", "")}
+			for i, operation := range operations {
+				for range counts[i] {
+					partition.addToCommand(uint64(shard), &idGroup{operations: []*operationState{{operation: operation}}})
+				}
+			}
+		}
+		return partition.getQueueKey(leader)
+	}
+	require.Equal(t, getKey([2]int{1, 0}), getKey([2]int{7, 0}))
+	require.NotEqual(t, getKey([2]int{7, 0}), getKey([2]int{8, 0}))
+	require.NotEqual(t, getKey([2]int{1, 0}), getKey([2]int{0, 1}))
+	require.Equal(t, getKey([2]int{0, 1}), getKey([2]int{8, 1}))
+	require.Equal(t, getKey([2]int{1, 0}, [2]int{1, 0}), getKey([2]int{7, 0}, [2]int{7, 0}))
+	require.NotEqual(t, getKey([2]int{0, 1}, [2]int{0, 1}), getKey([2]int{8, 0}, [2]int{0, 1}))
 }

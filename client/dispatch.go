@@ -61,7 +61,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 			continue
 		}
 		var queue *writeQueue
-		if canCombine && len(partition.firstHashes) > 0 {
+		if canCombine && len(partition.commands) > 0 {
 			queue = w.client.combiner.Join(partition.getQueueKey(leader))
 			queues = append(queues, queue)
 		}
@@ -121,16 +121,34 @@ func setUnsentFailure(groups []*idGroup, message string) {
 // leaderPartition is the groups of a write that go to one endpoint.
 type leaderPartition struct {
 	groups []*idGroup
-	// firstHashes identifies their shards. It is empty unless the endpoint leads them all.
-	firstHashes []uint64
+	// commands has an element for each of their shards. It is empty unless the endpoint leads them all.
+	commands []shardCommand
+}
+
+// shardCommand describes the operations of a write for one shard.
+type shardCommand struct {
+	firstHash      uint64
+	operationCount int
+	hasPutOrPatch  bool
+}
+
+func (p *leaderPartition) addToCommand(firstHash uint64, group *idGroup) {
+	index := slices.IndexFunc(p.commands, func(command shardCommand) bool { return command.firstHash == firstHash })
+	if index < 0 {
+		index, p.commands = len(p.commands), append(p.commands, shardCommand{firstHash: firstHash})
+	}
+	command := &p.commands[index]
+	command.operationCount += len(group.operations)
+	command.hasPutOrPatch = command.hasPutOrPatch || group.hasPutOrPatch()
 }
 
 var shardSetSeed = maphash.MakeSeed()
 
 func (p *leaderPartition) getQueueKey(leader *endpoint) queueKey {
-	key := queueKey{leader: leader, isDeleteOnly: !slices.ContainsFunc(p.groups, (*idGroup).hasPutOrPatch)}
-	for _, firstHash := range p.firstHashes {
-		key.shardSet += maphash.Comparable(shardSetSeed, firstHash)
+	key := queueKey{leader: leader}
+	for _, command := range p.commands {
+		key.shardSet += maphash.Comparable(shardSetSeed, command.firstHash)
+		key.profile.AddCommand(command.operationCount, !command.hasPutOrPatch)
 	}
 	return key
 }
@@ -162,8 +180,8 @@ func (w *writeCall) partitionByLeader(table routeTable, groups []*idGroup) map[*
 		if partition.groups = append(partition.groups, group); len(partition.groups) > maxGroupCount {
 			busiest, maxGroupCount = shard.leader, len(partition.groups)
 		}
-		if shard.leader != nil && !slices.Contains(partition.firstHashes, shard.firstHash) {
-			partition.firstHashes = append(partition.firstHashes, shard.firstHash)
+		if shard.leader != nil {
+			partition.addToCommand(shard.firstHash, group)
 		}
 	}
 	if len(partitions) > maxDirectLeaders && len(groups) < minIDsPerLeader*len(partitions) {

@@ -15,7 +15,7 @@ const slowWriteFactor = 2
 type writeDurations struct {
 	mutex   sync.Mutex
 	slowest time.Duration
-	// expiresAt is the value of readClock from which a faster write replaces slowest.
+	// expiresAt is the value of readClock from which slowest applies to no new write.
 	expiresAt int64
 }
 
@@ -27,9 +27,13 @@ func (d *writeDurations) recordWrite(duration time.Duration, now int64) {
 	}
 }
 
-func (d *writeDurations) getSlowest() time.Duration {
+// getSlowest returns 0 if the duration had expired at the readClock value writeStart.
+func (d *writeDurations) getSlowest(writeStart int64) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if writeStart >= d.expiresAt {
+		return 0
+	}
 	return d.slowest
 }
 
@@ -38,8 +42,9 @@ func hasSucceeded(result *lagboundv1.OperationResult) bool { return result.GetEr
 // waitForWriteHedge returns when a write that began at start is late for e, or e is silent. Where all writes are slow,
 // as with slow disks, a hedge would only be forwarded to the same leader, and double its load.
 func (e *endpoint) waitForWriteHedge(ctx context.Context, start time.Time) {
+	writeStart := readClock() - int64(time.Since(start))
 	for ctx.Err() == nil {
-		end := start.Add(slowWriteFactor * e.writeDurations.getSlowest())
+		end := start.Add(slowWriteFactor * e.writeDurations.getSlowest(writeStart))
 		if !time.Now().Before(end) {
 			return
 		}

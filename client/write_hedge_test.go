@@ -23,13 +23,16 @@ func TestWriteIsNotHedgedWhereAllWritesAreSlow(t *testing.T) {
 	target := client.pool.configured[0]
 	// A busy machine must neither make the node silent nor the write late.
 	target.minProbeDuration.Store(int64(time.Minute))
-	target.writeDurations.recordWrite(time.Minute, math.MinInt64/2)
+	target.writeDurations.recordWrite(time.Minute, readClock())
 	remote := (&writeCall{client: client}).newRPC(t.Context(), target)
 	remote.request = &lagboundv1.WriteRequest{IdempotencyKey: "key", Operations: []*lagboundv1.Operation{newPut("a", "")}}
 	remote.operations = []*operationState{{}}
 	require.Nil(t, remote.sendAttempt(t.Context()).failure)
 	require.Zero(t, other.callCount.Load())
-	require.InDelta(t, 30, target.writeDurations.getSlowest().Seconds(), 30-hedgeDelay.Seconds(), "the write is recorded")
+
+	target.writeDurations.recordWrite(0, math.MaxInt64/2)
+	require.Nil(t, remote.send(t.Context(), target).failure)
+	require.Greater(t, target.writeDurations.getSlowest(0), hedgeDelay, "the write is recorded")
 }
 
 func TestSilentEndpointIsHedgedAfterSlowWrites(t *testing.T) {
@@ -49,7 +52,8 @@ func TestSlowestWriteExpires(t *testing.T) {
 	var durations writeDurations
 	durations.recordWrite(time.Second, 0)
 	durations.recordWrite(time.Millisecond, int64(time.Second))
-	require.Equal(t, time.Second, durations.getSlowest())
+	require.Equal(t, time.Second, durations.getSlowest(int64(time.Second)))
+	require.Zero(t, durations.getSlowest(int64(slowWriteFactor*time.Second)), "it also expires without a later success")
 	durations.recordWrite(time.Millisecond, int64(slowWriteFactor*time.Second))
-	require.Equal(t, time.Millisecond, durations.getSlowest())
+	require.Equal(t, time.Millisecond, durations.getSlowest(int64(slowWriteFactor*time.Second)))
 }

@@ -22,7 +22,7 @@ The latency is that of the whole write, which waits for its slowest leader. So t
 At the job's rate, a driver's batches are 19 to 58 ms apart, and rarely wait.
 
 A call has one response, so only parts with the same shards share one. An unavailable shard then delays no other.
-Requests of only deletes stay apart, because nodes refuse them last. Elastic writes, retries, requests of 128 operations or 64 KiB, and calls with metadata go alone.
+Requests of only deletes stay apart, because nodes refuse them last, and so do those that a leader paces ([R924](bugs/R924-combined-writes-wait-for-bulk-deletes.md)). Elastic writes, retries, requests of 128 operations or 64 KiB, and calls with metadata go alone.
 
 A node of release 0.4.0 ignores unknown fields, and would apply the parts without their keys. So the client waits for the trailer `lagbound-write-parts`.
 Releases 0.5.0 and 0.6.0 refuse the field. After any final failure of a whole call, each part is sent again alone, and its queue stops combining for 10 s.

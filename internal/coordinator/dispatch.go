@@ -67,7 +67,7 @@ type shardBatch struct {
 // dispatch finishes operations with one call for each leader. A leader's retries
 // and later chunks do not wait for other leaders.
 func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, current attempt) {
-	operations = slices.DeleteFunc(operations, (*operation).failIfPreviousFailed)
+	operations = d.removeUnsendable(operations)
 	if len(operations) == 0 {
 		return
 	}

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
@@ -22,6 +24,7 @@ type operation struct {
 	previous     *operation
 	ordinal      uint32
 	hasSuccessor bool
+	isDelete     bool
 	// mayBeApplied is set once an attempt ends with an unknown outcome.
 	mayBeApplied bool
 
@@ -63,13 +66,30 @@ var encoderPool = sync.Pool{New: func() any { return new(request.OperationEncode
 type writePart struct {
 	operationCount int
 	idempotencyKey []byte
+	// deadline is zero if only that of the request applies.
+	deadline time.Time
+}
+
+var errPartTimeout = apierror.New(apierror.Unavailable, "not sent, because the timeout_ms of its part has passed")
+
+// removeUnsendable fails the operations that must not be sent, and returns the others.
+func (d *dispatcher) removeUnsendable(operations []*operation) []*operation {
+	now := time.Now()
+	return slices.DeleteFunc(operations, func(pending *operation) bool {
+		// The part's caller may have sent its next write, which this one would overwrite.
+		if deadline := d.parts[pending.partIndex].deadline; !deadline.IsZero() && !now.Before(deadline) {
+			pending.fail(errPartTimeout)
+			return true
+		}
+		return pending.failIfPreviousFailed()
+	})
 }
 
 // parseParts returns at least one part. Either all have an idempotency key, or none.
 func parseParts(message *lagboundv1.WriteRequest) ([]writePart, error) {
 	if len(message.Parts) == 0 {
 		key, err := request.ParseIdempotencyKey(message.IdempotencyKey)
-		return []writePart{{len(message.Operations), key}}, err
+		return []writePart{{operationCount: len(message.Operations), idempotencyKey: key}}, err
 	}
 	if message.IdempotencyKey != "" {
 		return nil, apierror.New(apierror.InvalidArgument, "idempotency_key and parts are both set, expected one of them")
@@ -83,7 +103,11 @@ func parseParts(message *lagboundv1.WriteRequest) ([]writePart, error) {
 		if key == nil {
 			return nil, apierror.New(apierror.InvalidArgument, "parts[%d].idempotency_key is empty, expected a key", i)
 		}
-		parts[i], operationCount = writePart{int(part.GetOperationCount()), key}, operationCount+uint64(part.GetOperationCount())
+		parts[i] = writePart{operationCount: int(part.GetOperationCount()), idempotencyKey: key}
+		if part.GetTimeoutMs() > 0 {
+			parts[i].deadline = time.Now().Add(time.Duration(part.GetTimeoutMs()) * time.Millisecond)
+		}
+		operationCount += uint64(part.GetOperationCount())
 	}
 	if operationCount != uint64(len(message.Operations)) {
 		return nil, apierror.New(apierror.InvalidArgument, "the operation_count of parts sums to %d, expected the %d of operations",
@@ -108,6 +132,7 @@ func (d *dispatcher) encodeOperations(schema *record.Schema, messages []*lagboun
 		}
 		current, key := &operations[i], record.NewKey(message.GetId())
 		current.hash, current.partIndex = key.Hash(), partIndex
+		current.isDelete = message.GetOp() == lagboundv1.OperationKind_OPERATION_KIND_DELETE
 		if current.previous = latest[key]; current.previous != nil {
 			current.ordinal, current.previous.hasSuccessor = current.previous.ordinal+1, true
 		}

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/combining"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -25,6 +27,7 @@ type writeQueueKey struct {
 	logicalTypes    record.LogicalTypeTable
 	embeddingSerial uint32
 	isRepeatable    bool
+	profile         admission.WriteProfile
 }
 
 // leaderRequest is one dispatcher's call to a leader.
@@ -55,6 +58,8 @@ func (d *dispatcher) joinQueue(batches []shardBatch) *writeQueue {
 		if i == 0 || batch.shard != batches[i-1].shard {
 			key.shardSet = (key.shardSet*hashMultiplier+batch.shard.ID)*hashMultiplier + batch.shard.Term
 		}
+		hasPutOrPatch := slices.ContainsFunc(batch.operations, func(pending *operation) bool { return !pending.isDelete })
+		key.profile.AddCommand(len(batch.operations), !hasPutOrPatch)
 	}
 	return d.combiner.Join(key)
 }

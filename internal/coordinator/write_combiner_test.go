@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/combining"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/control/routing"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 )
 
@@ -45,7 +47,7 @@ func TestConcurrentWritesShareTheCallToTheirLeader(t *testing.T) {
 			}
 			var queue *writeQueue
 			for range combining.ConcurrentCallCount + 1 {
-				queue = d.joinQueue([]shardBatch{{shard: remote}})
+				queue = d.joinQueue([]shardBatch{{shard: remote, operations: []*operation{{}}}})
 			}
 			f.writeCombiner.Leave([]*writeQueue{queue}, time.Hour)
 			require.False(t, queue.MustWait(t.Context(), combining.Size{}))
@@ -70,4 +72,46 @@ func TestConcurrentWritesShareTheCallToTheirLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R924
+func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		joinQueue := func(deleteCount, putCount int) *writeQueue {
+			messages := slices.Concat(slices.Repeat([]*lagboundv1.Operation{newDelete("a")}, deleteCount),
+				slices.Repeat([]*lagboundv1.Operation{newPut("a", 0)}, putCount))
+			d := dispatcher{combiner: &f.writeCombiner, parts: []writePart{{operationCount: len(messages)}}}
+			batch := shardBatch{shard: &routing.Shard{Leader: f.self}}
+			operations := d.encodeOperations(f.cluster.GetState().Schema, messages, 0)
+			for i := range operations {
+				batch.operations = append(batch.operations, &operations[i])
+			}
+			return d.joinQueue([]shardBatch{batch})
+		}
+		require.NotSame(t, joinQueue(8, 0), joinQueue(0, 1))
+		require.NotSame(t, joinQueue(8, 0), joinQueue(7, 0))
+		require.Same(t, joinQueue(7, 0), joinQueue(1, 0))
+		require.Same(t, joinQueue(8, 1), joinQueue(0, 1))
+	})
+}
+
+func TestPartIsNotRetriedAfterItsTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.change(func(data *fakeData) { data.refuse = refuseAll(apierror.Unavailable) })
+		time.AfterFunc(time.Second, func() { f.change(func(data *fakeData) { data.refuse = nil }) })
+		response, err := f.Write(t.Context(), &lagboundv1.WriteRequest{
+			Operations: []*lagboundv1.Operation{newPut("m0", 0), newPut("m1", 0), newPut("m2", 0)},
+			Parts: []*lagboundv1.WritePart{
+				{IdempotencyKey: "a", OperationCount: 1, TimeoutMs: 500}, {IdempotencyKey: "b", OperationCount: 1, TimeoutMs: 5000},
+				{IdempotencyKey: "c", OperationCount: 1},
+			},
+		})
+		require.NoError(t, err)
+		require.Equal(t, []apierror.Code{apierror.Unavailable, noError, noError}, listCodes(response.Results))
+		f.change(func(data *fakeData) { require.NotContains(t, data.rows, record.NewKey("m0")) })
+	})
 }

@@ -724,3 +724,7 @@
 - [H922: reads without a gate made the Go client fail the reads of other shards](H922-reads-of-a-silent-shard-starve-gets.md)
 - [R977: a second unfinished index failed a restore](R977-second-building-index-fails-a-restore.md)
 - [R978: `verify` did not read the Raft log](R978-verify-misses-the-raft-log.md)
+- [R924: puts and single deletes waited for the bulk deletes that shared their call](R924-combined-writes-wait-for-bulk-deletes.md)
+- [W960: a write that had timed out in a combined call overwrote its caller's next write](W960-timed-out-part-overwrites-the-next-write.md)
+- [R901: the repeat of an applied write failed after five changes of embeddings](R901-repeat-fails-after-five-embedding-changes.md)
+- [W923: checking a value in the console changed how the words of `$text` or of a hybrid search matched](W923-console-click-changes-the-text-match.md)

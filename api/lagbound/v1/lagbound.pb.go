@@ -1984,8 +1984,10 @@ type WritePart struct {
 	OperationCount uint32                 `protobuf:"varint,1,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
 	// Required.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is 0, the node starts no attempt of the part's operations after this time, as after the deadline of a call.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WritePart) Reset() {
@@ -2030,6 +2032,13 @@ func (x *WritePart) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *WritePart) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type OperationResult struct {
@@ -9300,10 +9309,12 @@ const file_lagbound_v1_lagbound_proto_rawDesc = "" +
 	"operations\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aelastic\x18\x03 \x01(\bR\aelastic\x12,\n" +
-	"\x05parts\x18\x04 \x03(\v2\x16.lagbound.v1.WritePartR\x05parts\"]\n" +
+	"\x05parts\x18\x04 \x03(\v2\x16.lagbound.v1.WritePartR\x05parts\"|\n" +
 	"\tWritePart\x12'\n" +
 	"\x0foperation_count\x18\x01 \x01(\rR\x0eoperationCount\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x96\x02\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x96\x02\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12(\n" +
