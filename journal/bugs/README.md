@@ -478,6 +478,7 @@
 - [R878: a node that paused for seconds got its leaderships back each time](R878-leadership-returns-between-pauses.md)
 - [R879: the repeat of an applied write needed admission](R879-repeat-needs-admission.md)
 - [R880: one shard held up a later update in all others](R880-update-waits-for-every-shard.md)
+- [H967: a decommission gave zones a majority beside a node that was too slow](H967-decommission-ignores-a-too-slow-node.md)
 - [B876: an index that was behind kept all its changes on disk](B876-lagging-index-keeps-its-change-log.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](K41-reads-in-a-burst.md)
 - [K42: memory without a budget](K42-memory-without-a-budget.md)

@@ -75,6 +75,26 @@ func (p *planner) readmitSlowNodes(blocked []*Shard) {
 	}
 }
 
+// readmitSlowNodesForZones clears IsTooSlow before a drain would give a zone a majority, or wait for a zone.
+func (c *Cluster) readmitSlowNodesForZones() {
+	if !slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.IsTooSlow }) {
+		return
+	}
+	trial := *c
+	trial.Nodes = slices.Clone(c.Nodes)
+	p := trial.updateRoles()
+	for i := range c.Shards {
+		shard := &c.Shards[i]
+		for _, source := range listMatches(shard.Target, p.isDecommissioning) {
+			destination := p.findReplacement(shard, source)
+			if destination == nil || p.countInZone(excludeNode(shard.Target, source), destination.Zone) >= p.minorityLimit {
+				c.clearTooSlow()
+				return
+			}
+		}
+	}
+}
+
 func (c *Cluster) clearTooSlow() {
 	for i := range c.Nodes {
 		c.Nodes[i].IsTooSlow = false

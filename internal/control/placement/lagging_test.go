@@ -132,3 +132,22 @@ func TestSlowNodeTakesReplicasThatNoOtherCan(t *testing.T) {
 		require.Len(t, s.listShardsOn(slow.ID), len(s.Shards))
 	}
 }
+
+// H967
+func TestSlowNodeTakesTheReplicasThatWouldGiveAZoneAMajority(t *testing.T) {
+	for nodeCount, isNeeded := range map[int]bool{6: true, 9: false} {
+		s := newSimulation(t, 1, threeZones, nodeCount, 3).initialize(nodeCount, 1000)
+		slow := s.stopIndexing(0)
+		s.converge()
+		slow.CannotCatchUp, s.nonServingNode = false, 0
+		require.Empty(t, s.listShardsOn(slow.ID))
+		s.Nodes[3].Decommissioning = true
+		for s.step() {
+			for _, shard := range s.Shards {
+				require.Empty(t, newPlanner(&s.Cluster).findVitalZone(shard.Target), "%d nodes", nodeCount)
+			}
+		}
+		require.Empty(t, s.listShardsOn(s.Nodes[3].ID))
+		require.Equal(t, isNeeded, !slow.IsTooSlow, "%d nodes", nodeCount)
+	}
+}

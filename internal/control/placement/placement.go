@@ -148,6 +148,7 @@ type Cluster struct {
 // replaces at most one node in each shard's Target. The caller carries out the
 // steps, and calls Plan again with what it then observes.
 func (c *Cluster) Plan() {
+	c.readmitSlowNodesForZones()
 	c.markTooSlowNode()
 	p := c.updateRoles()
 	hasEnoughNodes := len(p.eligible) >= c.ReplicaCount
