@@ -24,7 +24,7 @@ at least four, so the rules for up to three voters never see it. Other sizes kee
 
 The leader knows the nodes' zones. If the voters and the target both outlast the loss of any zone, it takes only steps whose result does. The sets with a limit for each zone form a matroid,
 so there is always such a pair once all learners have caught up. A single step remains if no partner is ready and no zone forbids it. A learner therefore waits in two cases:
-for the second learner of a growth from three to five voters, and while the source is the only voter that serves.
+for the second learner of a growth from three to five voters, for [up to 10 s](bugs/R966-learner-waits-for-a-dead-partner.md), and while the source is the only voter that serves.
 
 The leader ends the joint configuration at its next heartbeat, whatever the target is by then. A leader that is leaving first hands over.
 
@@ -42,7 +42,23 @@ The leader ends the joint configuration at its next heartbeat, whatever the targ
 - `TestEveryStepOutlastsTheLossOfAnyZone` draws targets, lagging members and serving members for the planner.
 - `TestMoveOutlastsTheLossOfAnyZoneAfterAnyMessage` cuts a move of real replicas off after a random message.
 - `TestReadsCoverEveryEarlierCommitOfJointConfigurations` adds joint changes to the model of read barriers.
-- The simulation's profile `zone-outages` fails zones at the steps of joins, splits, decommissions and repairs.
+- The simulation's profile `zone-outages` fails zones at the steps of joins, splits, decommissions and repairs. It found [H860](bugs/H860-decommission-during-a-zone-outage.md) and [H861](bugs/H861-cut-off-peer-holds-a-snapshot-slot.md).
+  After their fixes, 139 of 140 seeds passed, with 1,156 outages. The other sent its probe to a node that had been decommissioned, which the profile no longer does.
+- The history harness found no violation in three runs of 70 s on 6 to 24 nodes, with joins and zone outages, and two of them with decommissions and reboots. The run with one fault at a time had no outage above 4 s.
+
+## Cost
+
+Three nodes joined three others on four cores of a shared AMD EPYC VM, with 100,000 records in 12 shards, 4,000 changes and 50 searches a second, open-loop. The builds differed only in this mechanism, and ran alternately.
+
+| | single steps | joint |
+|---|---|---|
+| highest write p99 of the 3 s windows before the join, ms | 10, 12, 28 | 10, 11, 13 |
+| the same during the moves | 41, 29, 47 | 44, 29, 32 |
+| highest search p99 during the moves | 41, 30, 44 | 35, 39, 36 |
+| from the first removal of a replica to the last, s | 7.0, 8.0, 7.9 | 8.8, 7.6, 7.0 |
+
+No request was unserved. The write p99 still rises about three times during the moves, as [before](zone-recovery.md#the-priority-of-transfers). With 3,000 records and 1,000 changes a second it rose from 14 to 19 ms, in one run.
+That points to the processor time of transfers and index builds, and not to the membership changes or handovers.
 
 ## What is left
 

@@ -74,6 +74,8 @@ type Planner struct {
 	IsServing func(Member) bool
 	// AllowsJointChanges means that all nodes understand a joint configuration.
 	AllowsJointChanges bool
+	// IsPartnerOverdue ends a learner's wait for a second one, while the group has too few voters.
+	IsPartnerOverdue bool
 }
 
 // PlanStep returns the zero Step if the target is reached, or no step is safe yet.
@@ -151,7 +153,8 @@ func (p Planner) planRoleChange(member Member) raftpb.ConfChangeI {
 			return NewJointChange(member, partner)
 		}
 	}
-	if p.keepsZoneTolerance(p.State.beginTransition(member).GetNextState()) {
+	isGrowthOverdue := p.IsPartnerOverdue && member.Learner && p.State.CountVoters() < len(p.Target.Nodes)
+	if isGrowthOverdue || p.keepsZoneTolerance(p.State.beginTransition(member).GetNextState()) {
 		return single
 	}
 	return nil

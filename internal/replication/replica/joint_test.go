@@ -56,6 +56,20 @@ func TestMoveOutlastsTheLossOfAnyZoneAfterAnyMessage(t *testing.T) {
 	require.Greater(t, jointCount, int(*seedCount)/2)
 }
 
+func TestLearnerWaitsForASecondOneForABoundedTime(t *testing.T) {
+	g := newDriverGroup(t, 4, true)
+	g[0].environment.AllowsJointChanges = true
+	g[0].step(SetTarget{Target: membership.Target{
+		Nodes: []transport.NodeID{1, 2, 3, 4, 5}, Zones: map[transport.NodeID]string{1: "a", 2: "b", 3: "c", 4: "a", 5: "b"},
+	}})
+	for _, expectedVoterCount := range []int{3, 4} {
+		for range maxPartnerWaitTicks {
+			g.advanceTick(func(_, recipient transport.NodeID) bool { return recipient != 5 })
+		}
+		require.Equal(t, expectedVoterCount, g[0].state.CountVoters())
+	}
+}
+
 func TestForceEndsAJointConfiguration(t *testing.T) {
 	for _, survivor := range []transport.NodeID{2, 3, 4} {
 		g := newMovingGroup(t, 3)

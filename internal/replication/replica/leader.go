@@ -9,6 +9,10 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/membership"
 )
 
+// maxPartnerWaitTicks bounds the wait for the second learner of a joint change, which may be down for good.
+// The first one's node is not ready until it votes.
+const maxPartnerWaitTicks = 20 * ElectionTicks
+
 // leadershipState is what a replica needs while it leads.
 type leadershipState struct {
 	target      membership.Target
@@ -17,6 +21,8 @@ type leadershipState struct {
 	firstIndex uint64
 	// membershipIndex must be applied before the next membership change.
 	membershipIndex uint64
+	// membershipTick is when this replica last proposed a membership change, or became the leader.
+	membershipTick int64
 	// earlierCommits holds the commit index at the last two heartbeats, oldest first.
 	earlierCommits [2]uint64
 	// lastReadSequence is the last value that Raft sent in a heartbeat's context.
@@ -41,7 +47,7 @@ func (r *Replica) beginLeadership() {
 	state := &r.leadership
 	state.firstIndex, state.membershipIndex, state.lastReadSequence = r.lastIndex, r.lastIndex, 0
 	state.earlierCommits = [2]uint64{r.lastIndex, r.lastIndex}
-	state.firstTick, state.lastTick = r.environment.Tick, r.environment.Tick
+	state.firstTick, state.lastTick, state.membershipTick = r.environment.Tick, r.environment.Tick, r.environment.Tick
 	state.bestConnectedTick, state.servingTick = r.environment.Tick, r.environment.Tick
 }
 
@@ -130,6 +136,7 @@ func (r *Replica) newPlanner() membership.Planner {
 	return membership.Planner{
 		State: r.applied, Target: target, Leader: r.id, GetHealth: r.getHealth, IsServing: r.isServing,
 		AllowsJointChanges: r.environment.AllowsJointChanges,
+		IsPartnerOverdue:   r.countTicksSince(r.leadership.membershipTick) > maxPartnerWaitTicks,
 	}
 }
 
@@ -137,7 +144,7 @@ func (r *Replica) takeStep(next membership.Step) {
 	switch {
 	case next.Change != nil:
 		if r.node.ProposeConfChange(next.Change) == nil { // Otherwise a later tick retries.
-			r.leadership.membershipIndex = r.lastIndex + 1
+			r.leadership.membershipIndex, r.leadership.membershipTick = r.lastIndex+1, r.environment.Tick
 		}
 	case next.Transferee != raft.None:
 		r.transferWithBackoff(next.Transferee)
