@@ -645,6 +645,7 @@
 - [R404: a copy of many shards expired](R404-copy-of-many-shards-expires.md)
 - [H401: forwarding made every node fail queries while one node could not reach a shard](H401-forwarding-spreads-a-partial-partition.md)
 - [H402: the loss of one zone stopped the shards that were moving a replica](H402-zone-loss-during-a-move.md)
+- [R965: with five replicas on six nodes in three zones, a lost node was never repaired](R965-five-replicas-on-six-nodes-are-not-repaired.md)
 - [R966: a healthy node stayed unready while another new node was down](R966-learner-waits-for-a-dead-partner.md)
 - [U41: the destinations of moves became unready when their source failed](U41-destinations-of-a-stuck-move-are-unready.md)
 - [U40: one slow disk and a purge kept new nodes without replicas](U40-slow-disk-delays-all-balancing.md)

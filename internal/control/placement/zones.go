@@ -21,7 +21,7 @@ func (p *planner) isInAnyTarget(id NodeID) bool {
 
 // findDownZones sets minorityLimit and isZoneAwaited.
 //
-// A zone is down if most of its nodes are, or if too few are live for its part of a shard. Re-creating its
+// A zone is down if most of its nodes are, or if a shard needs more of them than are live. Re-creating its
 // replicas would then overload the rest of that zone, or give another zone a majority. So unless the other
 // zones can hold every shard without that, its nodes keep their replicas until they return or have successors.
 func (p *planner) findDownZones() {
@@ -35,9 +35,10 @@ func (p *planner) findDownZones() {
 		p.minorityLimit = p.ReplicaCount
 		return
 	}
-	isDown, liveCounts := map[string]bool{}, countByZone(listMatches(layout, (*Node).isLive))
+	live := listMatches(layout, (*Node).isLive)
+	isDown, liveCounts, lacksNodes := map[string]bool{}, countByZone(live), countUsableNodes(live, p.minorityLimit) < p.ReplicaCount
 	for zone, nodeCount := range countByZone(layout) {
-		isDown[zone] = 2*liveCounts[zone] < nodeCount || liveCounts[zone] < min(nodeCount, p.minorityLimit)
+		isDown[zone] = 2*liveCounts[zone] < nodeCount || lacksNodes && liveCounts[zone] < min(nodeCount, p.minorityLimit)
 	}
 	others := listMatches(layout, func(node *Node) bool { return node.isLive() && !isDown[node.Zone] })
 	if countUsableNodes(others, p.minorityLimit) < p.ReplicaCount {

@@ -53,6 +53,14 @@ func TestZoneThatReturnsGraduallyCausesNoMove(t *testing.T) {
 	require.Zero(t, s.moveCount)
 }
 
+func TestFiveReplicasOnSixNodesAreRepaired(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 6, 5).initialize(6, 1000)
+	s.Nodes[0].Downtime = time.Hour
+	s.converge()
+	require.Empty(t, s.listShardsOn(1))
+	require.NotContains(t, s.joinWarnings(), "zone")
+}
+
 func TestLostZoneOfFourIsRepaired(t *testing.T) {
 	s := newSimulation(t, 1, []string{"a", "b", "c", "d"}, 12, 3).initialize(12, 1000)
 	s.setDowntimeOfZoneC(time.Hour)
