@@ -124,6 +124,8 @@ type connectionTracker struct {
 // addConnection runs in the accept loop, so while it waits for a slot, further
 // connections queue in the kernel.
 func (t *connectionTracker) addConnection(ctx context.Context, socket net.Conn) context.Context {
+	// Otherwise the clients of evicted connections would add handlers without a bound while those wait for the throttle.
+	t.limiter.ThrottleInput(connectionBytes)
 	rawSocket := socket
 	if tlsSocket, ok := socket.(*tls.Conn); ok {
 		// Closing a TLS connection writes to it, which can block.

@@ -249,7 +249,7 @@ func (e *encoder) encodeResponse(response proto.Message) {
 	case *lagboundv1.CreateUpdateResponse:
 		e.encodeCreatedJob(`{"update_id":`, response.GetUpdateId(), response.GetCount())
 	default:
-		e.buffer = appendMessage(e.buffer, response.ProtoReflect())
+		e.encodeMessage(response.ProtoReflect())
 		return
 	}
 	e.appendText("}")

@@ -23,40 +23,52 @@ var omittedIfUnset = map[protoreflect.FullName]bool{
 // appendMessage appends a message that needs no special form. Every field outside omittedIfUnset is
 // present, integers are numbers, and NODE_STATE_LIVE is "live".
 func appendMessage(buffer []byte, message protoreflect.Message) []byte {
+	e := encoder{buffer: buffer}
+	e.encodeMessage(message)
+	return e.buffer
+}
+
+// encodeMessage is appendMessage that flushes within the lists of message, such as the shards of a status.
+func (e *encoder) encodeMessage(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
 	if message.Descriptor().Name() == "SynonymGroup" {
-		return appendList(buffer, fields.Get(0), message.Get(fields.Get(0)).List())
+		e.encodeListField(fields.Get(0), message.Get(fields.Get(0)).List())
+		return
 	}
-	buffer = append(buffer, '{')
-	start := len(buffer)
+	e.appendText("{")
+	fieldCount := 0
 	for i := range fields.Len() {
 		field := fields.Get(i)
 		if omittedIfUnset[field.FullName()] && !message.Has(field) {
 			continue
 		}
-		buffer = append(appendString(appendSeparator(buffer, len(buffer)-start), string(field.Name())), ':')
+		e.buffer = append(appendString(appendSeparator(e.buffer, fieldCount), string(field.Name())), ':')
+		fieldCount++
 		switch value := message.Get(field); {
 		case field.IsMap():
-			buffer = appendMap(buffer, field.MapValue(), value.Map())
+			e.buffer = appendMap(e.buffer, field.MapValue(), value.Map())
 		case field.IsList():
-			buffer = appendList(buffer, field, value.List())
+			e.encodeListField(field, value.List())
 		case field.HasPresence() && !message.Has(field):
-			buffer = append(buffer, "null"...)
+			e.appendText("null")
 		case field.Name() == "filter" && field.Kind() == protoreflect.StringKind:
-			buffer = append(buffer, cmp.Or(value.String(), "null")...) // A job's filter is JSON text.
+			e.appendText(cmp.Or(value.String(), "null")) // A job's filter is JSON text.
 		default:
-			buffer = appendSingular(buffer, field, value)
+			e.buffer = appendSingular(e.buffer, field, value)
 		}
 	}
-	return append(buffer, '}')
+	e.appendText("}")
 }
 
-func appendList(buffer []byte, field protoreflect.FieldDescriptor, elements protoreflect.List) []byte {
-	buffer = append(buffer, '[')
-	for i := range elements.Len() {
-		buffer = appendSingular(appendSeparator(buffer, i), field, elements.Get(i))
+func (e *encoder) encodeListField(field protoreflect.FieldDescriptor, elements protoreflect.List) {
+	// Such a response has no reservation beyond that of its call.
+	const listFlushBytes = 4 << 10
+	e.appendText("[")
+	for i := 0; i < elements.Len() && e.err == nil; i++ {
+		e.buffer = appendSingular(appendSeparator(e.buffer, i), field, elements.Get(i))
+		e.flush(listFlushBytes)
 	}
-	return append(buffer, ']')
+	e.appendText("]")
 }
 
 func appendMap(buffer []byte, valueField protoreflect.FieldDescriptor, entries protoreflect.Map) []byte {
