@@ -132,6 +132,8 @@ type Manager struct {
 	lastLeaderContact atomic.Pointer[time.Time]
 	// updateToken admits one Update at a time, so that they do not conflict.
 	updateToken chan struct{}
+	// refreshSlots has an element for each Refresh that is exchanging states.
+	refreshSlots chan struct{}
 	// adoptionToken admits one goroutine of AdoptBytes at a time, so that a hung disk does not accumulate them.
 	adoptionToken chan struct{}
 
@@ -157,6 +159,7 @@ func Open(config Config) (*Manager, error) {
 	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, defaultReplaceAfter)
 	config.PollInterval = cmp.Or(config.PollInterval, defaultPollInterval)
 	m := &Manager{config: config, registerChanged: make(chan struct{}, 1), updateToken: make(chan struct{}, 1)}
+	m.refreshSlots = make(chan struct{}, maxRefreshCount)
 	m.schemaAwaited = make(chan struct{}, 1)
 	m.adoptionToken = make(chan struct{}, 1)
 	if err := errors.Join(m.loadLocalCopy(), m.loadRegister(), m.loadPostponements()); err != nil {

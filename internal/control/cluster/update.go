@@ -27,11 +27,13 @@ const (
 	RefreshTimeout = 3 * time.Second
 )
 
+// maxRefreshCount bounds the concurrent exchanges of Refresh, each of which may receive and decode a whole state.
+const maxRefreshCount = 16
+
 // Refresh returns a state at least as new as any committed before the call, and
 // makes it the local copy. It retries until ctx ends.
 func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
-	version := m.getStateVersion()
-	if version == 0 {
+	if m.getStateVersion() == 0 {
 		return nil, metadata.NewUninitializedError()
 	}
 	if err := m.CheckAttached(); err != nil {
@@ -40,7 +42,12 @@ func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
 	if m.lacksAnnouncedSchema() {
 		concurrent.Signal(m.schemaAwaited)
 	}
-	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: version})
+	select {
+	case m.refreshSlots <- struct{}{}:
+		defer func() { <-m.refreshSlots }()
+	case <-ctx.Done(): // The exchange then fails at once.
+	}
+	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: m.getStateVersion()})
 }
 
 // Update calls mutate on a deep copy of the newest state and commits the result,

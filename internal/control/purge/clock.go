@@ -37,8 +37,11 @@ func (m *Manager) readClusterTime(ctx context.Context) (clusterTime, error) {
 // listClockNodes omits the nodes that are down and hold no replica, such as spares and replaced nodes.
 func listClockNodes(state *metadata.State, reports nodeReports) []metadata.Node {
 	hasReplica := map[transport.NodeID]bool{}
-	for _, shard := range append([]metadata.Shard{state.Metadata}, state.Shards...) {
-		for _, id := range shard.Members {
+	for _, id := range state.Metadata.Members {
+		hasReplica[id] = true
+	}
+	for i := range state.Shards {
+		for _, id := range state.Shards[i].Members {
 			hasReplica[id] = true
 		}
 	}
