@@ -7,3 +7,10 @@ after 30 s, in 5 of 5 runs. It succeeded in 27 to 28 s with commit f8757548, or 
 
 **Cause.** `_split_body` ends an upload whose average rate would miss the deadline, if another endpoint is healthy. On a shared link, the next attempt is no faster,
 and must send the same bytes again. A later rise of the rate then no longer suffices.
+
+**Fix.** Before it gives up, the upload probes up to two other endpoints with an empty write that is padded to 1/32 of its size, and allows each 1/32 of the remaining time.
+It moves only if one is that fast. On a shared link none can be, because the link is too slow even for the rest of the upload. The write now succeeds in 28 s.
+
+**Cost.** Failed probes take an upload about 1/16 of its remaining time, once. An endpoint whose round trips exceed the probe's timeout, which is 0.8 s by default, counts as slow.
+
+**Test.** `test_upload_stays_if_no_endpoint_is_faster`.

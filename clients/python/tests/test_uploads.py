@@ -15,6 +15,7 @@ import pytest
 
 import lagbound
 from lagbound import Client
+from lagbound._endpoint import Endpoint
 
 OPERATIONS = [lagbound.Put(str(index), payload="x" * 2000) for index in range(1000)]
 SUCCESS = 200, {"results": [{"version": 1, "found": False}] * len(OPERATIONS)}
@@ -22,17 +23,17 @@ SUCCESS = 200, {"results": [{"version": 1, "found": False}] * len(OPERATIONS)}
 
 @contextmanager
 def start_server(
-    get_response: Callable[[], tuple[int, object]], read_delay: float = 0.0
+    get_response: Callable[[], tuple[int, object]], get_read_delay: Callable[[], float] = lambda: 0
 ) -> Iterator[str]:
-    """Yield the address of a server that takes `read_delay` seconds for each 32 KiB of a body."""
+    """Yield the address of a server that takes `get_read_delay` seconds to read 32 KiB."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
-            length = remaining = int(self.headers["Content-Length"])
+            remaining, is_probe = int(self.headers["Content-Length"]), False
             while chunk := self.rfile.read(min(remaining, 32 << 10)):
                 remaining -= len(chunk)
-                time.sleep(read_delay)
-            is_probe = length == len('{"operations":[]}')
+                is_probe = is_probe or chunk.startswith(b'{"operations":[]')
+                time.sleep(get_read_delay())
             status, body = (400, {}) if is_probe else get_response()
             with suppress(ConnectionError):
                 self.send_response(status)
@@ -50,14 +51,17 @@ def start_server(
 
 def test_upload_with_progress_outlasts_attempt_timeout() -> None:
     get_response = Mock(return_value=SUCCESS)
-    with start_server(get_response, 0.06) as address, Client(address, attempt_timeout=2) as client:
+    with (
+        start_server(get_response, lambda: 0.06) as address,
+        Client(address, attempt_timeout=2) as client,
+    ):
         client.write(OPERATIONS)
     get_response.assert_called_once()
 
 
 def test_upload_with_progress_ends_at_timeout() -> None:
     with (
-        start_server(lambda: SUCCESS, 0.06) as address,
+        start_server(lambda: SUCCESS, lambda: 0.06) as address,
         Client(address, timeout=1) as client,
         pytest.raises(lagbound.BatchError, match="timed out"),
     ):
@@ -66,13 +70,38 @@ def test_upload_with_progress_ends_at_timeout() -> None:
 
 def test_upload_that_would_miss_timeout_fails_over(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("random.randrange", lambda _: 0)  # Selects the first endpoint.
+    # The probe's timeout must outlast the delays of a busy machine.
+    monkeypatch.setattr("lagbound._endpoint._RATE_PROBE_SHARE", 0.5)
     get_response = Mock(return_value=SUCCESS)
     with (
-        start_server(lambda: SUCCESS, 0.25) as slow_address,
+        start_server(lambda: SUCCESS, lambda: 0.25) as slow_address,
         start_server(get_response) as fast_address,
         Client([slow_address, fast_address], timeout=10, attempt_timeout=2) as client,
     ):
         client.write(OPERATIONS)
+    get_response.assert_called_once()
+
+
+def test_upload_stays_if_no_endpoint_is_faster(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("random.randrange", lambda _: 0)  # Selects the first endpoint.
+    has_probed, get_response = threading.Event(), Mock(return_value=SUCCESS)
+    probe_rate = Endpoint.probe_rate
+
+    def record_probe(
+        endpoint: Endpoint, request: tuple[str, str, bytes, dict[str, str]], deadline: float
+    ) -> bool:
+        is_fast = probe_rate(endpoint, request, deadline)
+        has_probed.set()
+        return is_fast
+
+    monkeypatch.setattr(Endpoint, "probe_rate", record_probe)
+    with (
+        start_server(get_response, lambda: 0 if has_probed.is_set() else 0.3) as first_address,
+        start_server(lambda: (400, {}), lambda: 0.5) as other_address,
+        Client([first_address, other_address], timeout=12, attempt_timeout=4) as client,
+    ):
+        client.write(OPERATIONS)
+    assert has_probed.is_set()
     get_response.assert_called_once()
 
 

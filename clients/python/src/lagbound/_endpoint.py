@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
@@ -21,6 +21,8 @@ from lagbound._call_start import CALL_START_HEADER, ClockReadings
 _MAX_IDLE_CONNECTIONS = 32
 # This takes 1 s at a node's minimum transfer rate.
 _CHUNK_BYTES = 64 << 10
+# A probe of an endpoint's rate has this fraction of an upload's bytes, and of its remaining time.
+_RATE_PROBE_SHARE = 1 / 32
 # Some builds of Python for Linux lack the constant.
 _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25 if sys.platform == "linux" else None)
 # Unlike select, poll accepts any descriptor, and unlike epoll it needs no system call to set up.
@@ -33,17 +35,22 @@ def _is_closed_by_peer(connection: HTTPConnection) -> bool:
         return bool(selector.select(0))
 
 
-def _split_body(body: bytes, deadline: float, failover_timeout: float) -> Iterator[bytes]:
+def _split_body(
+    body: bytes, deadline: float, failover_timeout: float, can_fail_over: Callable[[], bool] | None
+) -> Iterator[bytes]:
     """Yield chunks of `body`, so that a socket's timeout applies to each, until `deadline`.
 
-    After `failover_timeout` seconds, also time out if the average rate would miss `deadline`.
+    When, after `failover_timeout` seconds, the average rate first would miss `deadline`, time out
+    if `can_fail_over` returns True.
     """
     started_at = time.monotonic()
     for offset in range(0, len(body), _CHUNK_BYTES):
         duration = time.monotonic() - started_at
-        if offset and duration >= failover_timeout:
-            duration *= len(body) / offset
-        if started_at + duration >= deadline:
+        must_end = started_at + duration >= deadline
+        is_late = offset > 0 and started_at + duration * len(body) / offset >= deadline
+        if can_fail_over and not must_end and is_late and duration >= failover_timeout:
+            must_end, can_fail_over = can_fail_over(), None
+        if must_end:
             raise TimeoutError(f"timed out after sending {offset} of {len(body)} bytes")
         yield body[offset : offset + _CHUNK_BYTES]
 
@@ -158,21 +165,21 @@ class Endpoint:
         *,
         monitored_timeout: float | None = None,
         deadline: float = math.inf,
-        can_fail_over: bool = False,
+        can_fail_over: Callable[[], bool] | None = None,
     ) -> tuple[int, bytes, str | None, str | None]:
         """Send (method, path, body, headers), and release `connection`.
 
         Return the response's status, body, cluster ID and successor ID.
         With `monitored_timeout`, which may be
         infinite, the response may take that long, and `timeout` applies to health checks.
-        An upload that makes progress may outlast `timeout`, until `deadline`. With
-        `can_fail_over`, it does so only while its rate suffices to finish by then.
+        An upload that makes progress may outlast `timeout`, until `deadline`. If its rate does not
+        suffice to finish by then, it calls `can_fail_over` once, and ends if that returns True.
         """
         method, path, body, headers = request
         chunks = None
         if body and len(body) > _CHUNK_BYTES:
-            failover_timeout = timeout if can_fail_over else math.inf
-            chunks = _split_body(body, max(deadline, time.monotonic() + timeout), failover_timeout)
+            deadline = max(deadline, time.monotonic() + timeout)
+            chunks = _split_body(body, deadline, timeout, can_fail_over)
             headers = {**headers, "Content-Length": str(len(body))}
         is_reusable, monitor = False, None
         try:
@@ -230,6 +237,25 @@ class Endpoint:
         _, data, *_ = self.send_request(connection, probe, timeout)
         self.clock_readings.record_time(data)
         self.has_probed_clock = True
+
+    def probe_rate(
+        self, request: tuple[str, str, bytes | None, Mapping[str, str]], deadline: float
+    ) -> bool:
+        """Report whether a padded empty write is fast enough to send `request` by `deadline`."""
+        method, path, body, headers = request
+        padding = b" " * int(_RATE_PROBE_SHARE * len(body or b""))
+        probe_headers = {**headers, CALL_START_HEADER: "unknown"}
+        probe = (method, path, b'{"operations":[]' + padding + b"}", probe_headers)
+        timeout = _RATE_PROBE_SHARE * (deadline - time.monotonic())
+        if timeout <= 0:
+            return False
+        try:
+            connection = self.acquire_connection(timeout)
+            started_at = time.monotonic()
+            self.send_request(connection, probe, timeout, deadline=started_at + timeout)
+        except (OSError, HTTPException):
+            return False
+        return time.monotonic() - started_at < timeout
 
     def _close_idle(self) -> None:
         with contextlib.suppress(IndexError):

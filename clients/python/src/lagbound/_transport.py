@@ -33,6 +33,8 @@ from lagbound._values import decode_json
 _MIN_ATTEMPT_TIMEOUT = 0.25
 # Other endpoints are preferred for this many seconds after one has failed or said that it is slow.
 _DOWN_INTERVAL = 5.0
+# Each failed probe costs a slow upload some of its time.
+_MAX_RATE_PROBE_COUNT = 2
 _PROXY_ERRORS = {401: UnauthenticatedError, 403: PermissionDeniedError}
 
 Parser: TypeAlias = Callable[[bytes], object]
@@ -190,6 +192,16 @@ class Transport:
         request = (method, path, body, all_headers)
         connection, readings = None, endpoint.clock_readings
         clock_ids: set[str] = set()
+
+        def find_faster_endpoint() -> bool:
+            # If all endpoints share the slow link, another attempt would only repeat the upload.
+            others = [e for e in self._list_healthy_endpoints(started_at) if e is not endpoint]
+            for other in random.sample(others, min(len(others), _MAX_RATE_PROBE_COUNT)):
+                if other.probe_rate(request, deadline):
+                    return True
+                other.failed_at = time.monotonic()
+            return False
+
         try:
             if write_start:
                 endpoint.probe_clock(request, timeout)
@@ -210,7 +222,7 @@ class Transport:
                     timeout,
                     monitored_timeout=monitored_timeout,
                     deadline=deadline,
-                    can_fail_over=bool(set(self._list_healthy_endpoints(started_at)) - {endpoint}),
+                    can_fail_over=find_faster_endpoint,
                 )
                 self._has_responded = True
                 clock_id = readings.record_time(data) if status == 428 else None
