@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/combining"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
@@ -301,7 +302,26 @@ func (d *dispatcher) applyResult(batch *shardBatch, result *peerpb.ShardWriteRes
 	for _, detail := range result.Details {
 		chunk[detail.Index].detail = detail
 	}
+	moveCreatesFirst(chunk, batch.chunkSize, result.Errors)
 	return nil
+}
+
+// moveCreatesFirst reorders the deferred operations, which are chunk[first:]. A full shard marks those on absent
+// records, and refuses any number of them in one entry if they are consecutive. The order on each id is kept.
+func moveCreatesFirst(chunk []*operation, first int, failures []*peerpb.OperationError) {
+	var creates, others []*operation
+	for _, failure := range failures {
+		switch index := int(failure.Index); {
+		case index < first:
+		case failure.Error.GetReason() == lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL:
+			creates = append(creates, chunk[index])
+		default:
+			others = append(others, chunk[index])
+		}
+	}
+	if len(creates)+len(others) == len(chunk)-first {
+		copy(chunk[first:], append(creates, others...))
+	}
 }
 
 // fail ends all operations of the batch. Those after the first chunk were not sent.

@@ -27,6 +27,14 @@ func (r *Replica) TakeFittingOperations(write *statemachine.Write) *statemachine
 	return write.TakeFirstOperations(count)
 }
 
+// DeferRemaining completes result, which is that of the first operations of write.
+func (r *Replica) DeferRemaining(write *statemachine.Write, result *statemachine.Result) {
+	result.DeferRemaining(statemachine.CountOperations(write))
+	if len(result.Errors) > 0 && r.GetState().RecordCount >= r.copyPolicy().Memory.RecordLimit {
+		write.MarkDeferredCreates(r.set.config.Store, result)
+	}
+}
+
 // CountFittingKeys is TakeFittingOperations for the keys of an update. A purge stays whole.
 func (r *Replica) CountFittingKeys(job *statemachine.Purge) int {
 	if job.Patch == nil || len(job.Keys) <= 1 {

@@ -3,7 +3,7 @@
 **Found by** a model tester by reading, and reproduced by the author of the fix. No release had the bug.
 
 **How it showed.** One Go client had 192 writers, half of them with a deadline of 400 ms. After a timeout, a writer put a new value. Each of three nodes was paused for 2.5 s and then killed, in turn.
-The old value replaced the acknowledged new one after 241 of 500 and 183 of 616 timeouts. With the fix, it did so after none of 1,459 in three runs.
+The old value replaced the acknowledged new one after 241 of 500, 183 of 616 and 164 of 598 timeouts. In alternating runs with the fix, it did so after none of 595, 602 and 480.
 The guarantees allow a write with an unknown outcome to apply later, but a client of 0.6.0 starts no attempt after the deadline.
 
 **Cause.** The hedges of a [combined call](../combined-writes.md) carried all of its parts for as long as any caller waited. Such a call also has no deadline, so its node kept retrying every part.

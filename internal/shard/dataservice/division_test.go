@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -71,6 +72,33 @@ func TestFullShardRefusesCreatesWithManyKeywordsInOnePart(t *testing.T) {
 	require.Len(t, result.Errors, createCount)
 	for _, refused := range result.Errors {
 		require.Equal(t, apierror.CapacityExceeded, refused.Error.Code)
+	}
+}
+
+// R629
+func TestFullShardMarksItsDeferredCreates(t *testing.T) {
+	const unlimited = 1 << 30
+	f, put := startKeywordFixture(t, 10<<10)
+	_, failure := f.replica.Propose(machinetest.NewWrite(t, "", put), false).Wait(t.Context())
+	require.Nil(t, failure)
+	create := machinetest.NewOperation(record.Put, "new")
+	write := machinetest.NewWrite(t, "", put, create, put, create, machinetest.NewOperation(record.Delete, "other"), create)
+	for freeCount, expectedIndexes := range [][]int{{1, 3}, nil} {
+		f.replica.SetReports(shard.Reports{VoterCount: 1, Replicas: []admission.Report{{
+			Serving: true, Window: unlimited, DiskWindow: unlimited, IndexedWeight: unlimited,
+			Memory: capacity.ShardLimits{RecordLimit: f.replica.GetState().RecordCount + uint64(freeCount)},
+		}}})
+		result := statemachine.Result{Versions: []uint64{1}, Found: []bool{true}}
+		f.replica.DeferRemaining(write, &result)
+		require.Len(t, result.Errors, 5)
+		var markedIndexes []int
+		for _, deferred := range result.Errors {
+			require.Equal(t, apierror.Overloaded, deferred.Error.Code)
+			if deferred.Error.Reason == lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL {
+				markedIndexes = append(markedIndexes, deferred.Index)
+			}
+		}
+		require.Equal(t, expectedIndexes, markedIndexes)
 	}
 }
 

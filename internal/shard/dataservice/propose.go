@@ -54,12 +54,12 @@ func (s *Service) submitWrite(replica *shard.Replica, write *statemachine.Write,
 
 // waitForWrite returns a result for each operation of write, including those that proposal omits.
 func (s *Service) waitForWrite(
-	ctx context.Context, write *statemachine.Write, proposal *shard.Proposal,
+	ctx context.Context, replica *shard.Replica, write *statemachine.Write, proposal *shard.Proposal,
 ) (statemachine.Result, *peerpb.Refusal) {
 	result, refusal := s.waitForResult(ctx, write.GetRange(), proposal)
 	switch code := refusal.GetError().GetCode(); {
 	case refusal == nil:
-		result.DeferRemaining(statemachine.CountOperations(write))
+		replica.DeferRemaining(write, &result)
 	case !write.HasIdempotencyKey():
 	case code == apierror.CapacityExceeded:
 		return s.readSavedResults(ctx, write, refusal)

@@ -3,7 +3,6 @@ package dataservice
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
@@ -38,7 +37,7 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 	s.refreshRecordLimits(ctx, writes)
 	response := &peerpb.WriteResponse{Results: make([]*peerpb.ShardWriteResult, len(writes))}
 	proposals := make([]*shard.Proposal, len(writes))
-	replicas := make([]*shard.Replica, 0, len(writes))
+	replicas := make([]*shard.Replica, len(writes))
 	deadline, isExpired := request.GetDeadline().ToTime()
 	for i, write := range writes {
 		replica, refusal := s.findReplica(write.GetRange())
@@ -53,15 +52,17 @@ func (s *Service) Write(ctx context.Context, request *peerpb.WriteRequest) (*pee
 		} else {
 			write.Deadline, write.LogicalTypes = deadline, logicalTypes
 			proposals[i] = s.submitWrite(replica, write, request.GetWrites()[i].GetElastic())
-			replicas = append(replicas, replica)
+			replicas[i] = replica
 		}
 	}
-	for _, replica := range slices.Compact(replicas) {
-		replica.ProposeQueued()
+	for i, replica := range replicas {
+		if replica != nil && (i == 0 || replica != replicas[i-1]) {
+			replica.ProposeQueued()
+		}
 	}
 	for i, proposal := range proposals {
 		if proposal != nil {
-			response.Results[i] = encodeWriteResult(s.waitForWrite(ctx, writes[i], proposal))
+			response.Results[i] = encodeWriteResult(s.waitForWrite(ctx, replicas[i], writes[i], proposal))
 		}
 	}
 	if request.GetDeadline() != nil {

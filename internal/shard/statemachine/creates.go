@@ -50,6 +50,28 @@ func (w *Write) CountLeadingAbsentRecords(source *store.Store) (count int, _ err
 	return count, err
 }
 
+// MarkDeferredCreates gives errDeferredCreate to the deferred operations of w whose records source lacks.
+// Those after a deferred delete keep their order, because it may make room for them.
+func (w *Write) MarkDeferredCreates(source *store.Store, result *Result) {
+	first := slices.IndexFunc(result.Errors, func(failure OperationError) bool { return failure.Error == errDeferred })
+	if first < 0 {
+		return
+	}
+	versions, err := w.readVersions(source)
+	if err != nil {
+		return // The marks only save time.
+	}
+	for i := first; i < len(result.Errors); i++ {
+		operation := &w.operations[result.Errors[i].Index]
+		if operation.Kind == record.Delete {
+			return
+		}
+		if _, exists := versions[operation.Key]; !exists {
+			result.Errors[i].Error = errDeferredCreate
+		}
+	}
+}
+
 func canCreateRecord(operation record.Operation) bool {
 	return operation.Kind == record.Put || operation.Upsert
 }

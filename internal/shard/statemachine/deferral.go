@@ -3,6 +3,7 @@ package statemachine
 import (
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
@@ -19,6 +20,11 @@ const (
 
 // errDeferred is the only Overloaded result. All later operations of the entry get it too, and are to be proposed again.
 var errDeferred = apierror.NewOverloaded(time.Millisecond, "the log entry is full of changes to large records")
+
+// errDeferredCreate replaces errDeferred for an operation on an absent record of a full shard. A coordinator
+// sends all of those first, so that one entry refuses them.
+var errDeferredCreate = apierror.NewOverloaded(time.Millisecond, "the shard is full, and lacks the record").
+	WithReason(lagboundv1.ErrorReason_ERROR_REASON_INDEX_FULL)
 
 // IsDeferred reports whether the command had no effect, because its entry ended before it.
 func (r *Result) IsDeferred() bool {
