@@ -88,6 +88,21 @@ Six nodes on twelve cores, each stopped for 25% of the time in bursts of 4 ms, t
 | none | 23, 54; 23, 54; 23, 52 | 24, 53; 24, 51; 24, 53 | 15, 43; 16, 43; 14, 43 | 28,700-30,500 |
 | all | 15, 40; 15, 36; 18, 44 | 15, 39; 15, 39; 18, 45 | 12, 35; 12, 35; 14, 40 | 28,600-29,700 |
 
+### Five voters
+
+Five nodes on four shared cores had one shard, four writers, and 100 reads a second at a follower, open-loop and checked against the acknowledged writes. Eight times, the leader was stopped for the 300 ms in which reads were sent.
+Cells are p50 and p90 in ms, in three alternating runs. "Before" is the build in which only the followers of three voters committed.
+
+| | key read | query |
+|---|---|---|
+| stopped leader, before | 153, 271; 153, 268; 129, 265 | 161, 281; 165, 281; 140, 274 |
+| stopped leader, after | 2.3, 3.6; 1.9, 2.9; 2.1, 3.0 | 2.5, 3.3; 2.1, 76; 2.4, 3.2 |
+| no stop, before | 2.0, 2.8; 1.9, 2.6; 2.3, 3.8 | 2.4, 3.2; 2.0, 3.1; 2.6, 4.0 |
+| no stop, after | 1.5, 2.2; 2.1, 3.0; 2.2, 3.9 | 1.8, 2.7; 2.3, 3.8; 2.5, 5.2 |
+
+Of two further runs after the change, one had a p90 of 83 ms for key reads and 201 ms for queries. Probably the leader had stopped between its appends. The CPU time of a run without stops was 4.7 to 5.7 s before, and 4.4 to 5.3 s after.
+The seeded model finds a commit without one of the four followers, and the history harness found no violation in two runs on 15 nodes with five replicas.
+
 ## Cost
 
 Eighteen nodes saturated eight cores, over loopback and with batches. In two alternating runs, a search or query took 2,110 and 2,020 µs before, and 1,730 and 1,900 after, with the key reads and writes beside it.
