@@ -127,6 +127,8 @@ func (n *node) checkStartIsConfirmed(state *metadata.State) error {
 			return slices.Contains(status.Running, node)
 		})
 		return errors.New("the node " + state.DescribeWait(status.Awaited, absent))
+	case status.AwaitsOnlyMetadata && n.proof.current.Load() == nil:
+		// Its replicas serve. Otherwise one absent metadata voter would take all nodes out of a load balancer.
 	case status.IsPending:
 		return errors.New("the data directory is not confirmed yet, and the node waits for the current metadata and log entries")
 	}

@@ -50,6 +50,12 @@ func (m *monitor) logReadiness(now time.Time, isReminderDue bool) {
 	duration := now.Sub(m.notReadySince).Round(time.Millisecond)
 	switch {
 	case m.node.isDraining.Load():
+	case err == nil && m.node.host.GetConfirmationStatus().IsPending:
+		if isReminderDue {
+			logger.Warn("serving without a local stamp until the metadata group answers, so a restart counts as a reboot",
+				"waited", duration)
+		}
+		return
 	case err == nil && !m.wasReady:
 		logger.Info("ready", "waited", duration)
 	case err != nil && m.wasReady:

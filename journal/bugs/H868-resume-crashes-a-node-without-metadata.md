@@ -8,4 +8,7 @@
 
 **Fix.** A node without a state awaits nobody, so it takes no waiver.
 
-**Test.** `TestNodeWithoutMetadataTakesNoWaiver` in `internal/node`.
+**The same mistake.** A seed of the profile `power-loss` rebooted a node during `init`, between its first replica and its first state. Its poll of a witness failed, and the search for a relay read the missing state.
+Such a node now polls no witness until it has a state, without which none counted anyway.
+
+**Tests.** `TestNodeWithoutMetadataTakesNoWaiver` in `internal/node`, and `TestNodeWithoutMetadataCountsNoWitness` in `control/cluster`.

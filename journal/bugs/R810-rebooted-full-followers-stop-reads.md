@@ -24,6 +24,8 @@ The leader's response therefore carries a hash of its committed voters, and only
 | The other follower's bound as the floor | That follower may have been demoted since, in entries that the rebooted one lacks. |
 | End the floor once the replica has passed a barrier | A full follower that lacks committed entries never passes one. |
 
+With three attempts in each run, the script then failed in 0 of 8 runs, against 3 of 8 before the fix.
+
 **What remains.** If both followers are unconfirmed at once, and return within the second for which their leader keeps its term, neither can lower the floor. No rule could: the leader sees the same as in the first row of the table.
 After any longer reboot of both, the leader has resigned, and the shard is in the state of [H84](H84-full-lagging-node-stops-reads.md), as with 0.6.0.
 

@@ -731,3 +731,4 @@
 - [W960: a write that had timed out in a combined call overwrote its caller's next write](W960-timed-out-part-overwrites-the-next-write.md)
 - [R901: the repeat of an applied write failed after five changes of embeddings](R901-repeat-fails-after-five-embedding-changes.md)
 - [W923: checking a value in the console changed how the words of `$text` or of a hybrid search matched](W923-console-click-changes-the-text-match.md)
+- [H968: after a power loss, one absent metadata voter made every node unready](H968-absent-metadata-voter-makes-all-nodes-unready.md)

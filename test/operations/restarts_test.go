@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +16,8 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/node"
 )
 
 // startupTimeouts exceeds the time after which a starting node gives up on absent peers, if it may.
@@ -161,6 +164,34 @@ func TestPowerLossAdvisesResumeOnlyWhileANodeHasNoProcess(t *testing.T) {
 	c.waitForResponse(healthy[0], "/readyz", "`lagbound resume --without n1`")
 	rebootNodes(t, slow)
 	c.requireHealthy(20)
+}
+
+func TestAbsentMetadataVoterLeavesUnrelatedNodesReadyAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{NodeCount: 9})
+	state, err := node.ReadClusterState(c.nodes[0].DataDirectory)
+	require.NoError(t, err)
+	absentID := state.Metadata.Members[0]
+	var running, unrelated []*localcluster.Node
+	for _, member := range c.nodes {
+		id := state.FindNodeByName(member.Name).ID
+		if id != absentID {
+			running = append(running, member)
+		}
+		sharesGroup := func(group *metadata.Shard) bool { return group.HasReplica(id) && group.HasReplica(absentID) }
+		if !slices.ContainsFunc(state.ListGroups(), sharesGroup) {
+			unrelated = append(unrelated, member)
+		}
+	}
+	require.NotEmpty(t, unrelated)
+	c.Kill()
+	rebootNodes(t, running...)
+	waitUntilNodesAreReady(t, unrelated...)
+	for _, member := range running {
+		if !slices.Contains(unrelated, member) {
+			c.waitUntilNotReady(member, "resume --without "+state.FindNode(absentID).Name)
+		}
+	}
 }
 
 func TestResumeLastsUntilTheNextReboot(t *testing.T) {

@@ -51,6 +51,9 @@ func (m *Manager) GetStoredKeyFractions() map[transport.NodeID]float64 {
 
 // ExcludeNewerNodes also asks for each newer state, because a slow node may outlast the timeout of discovery.
 func (c copyMetadata) ExcludeNewerNodes(ctx context.Context, nodes []transport.NodeID) []transport.NodeID {
+	if c.manager.GetState() == nil {
+		return nil // The node has rebooted between the creation of its first replica and its first state.
+	}
 	responses := c.manager.PollNodesWithin(ctx, witnessPollTimeout, nodes, false)
 	for _, node := range nodes {
 		if responses[node].GetStateVersion() > c.manager.getStateVersion() {

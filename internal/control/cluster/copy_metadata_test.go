@@ -25,3 +25,10 @@ func TestSlowWitnessIsCounted(t *testing.T) {
 		time.Sleep(10 * time.Second) // The delayed writes end.
 	})
 }
+
+func TestNodeWithoutMetadataCountsNoWitness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1).start()
+		require.Empty(t, c.nodes[0].GetCopyMetadata().ExcludeNewerNodes(c.newContext(), []transport.NodeID{2}))
+	})
+}

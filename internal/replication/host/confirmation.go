@@ -70,6 +70,9 @@ type ConfirmationStatus struct {
 	Running []transport.NodeID
 	// AwaitsOnlyReplacedMembers means that Awaited has no witness, so a waiver cannot hide a rollback.
 	AwaitsOnlyReplacedMembers bool
+	// AwaitsOnlyMetadata means that the node has replicas, that all of them are current,
+	// and that the metadata group has failed to tell whether it should have others.
+	AwaitsOnlyMetadata bool
 	// RequiresRecovery means that only ForceMembership can confirm some replica, because it has no witness.
 	RequiresRecovery bool
 }
@@ -83,6 +86,8 @@ type confirmation struct {
 	config ConfirmationConfig
 	// refusesNewReplicas holds in phase 1, and isPending in phases 1 and 2.
 	refusesNewReplicas, isPending atomic.Bool
+	// hasFailedRefresh is the result of the latest CopyMetadata.Refresh.
+	hasFailedRefresh atomic.Bool
 
 	mutex sync.Mutex // Taken after Group.mutex and peerTable.mutex.
 	// witnesses has the nodes that have been dialed, or are waived.
@@ -175,6 +180,8 @@ func (h *Host) GetConfirmationStatus() ConfirmationStatus {
 	}
 	slices.Sort(status.Awaited)
 	status.Awaited = slices.Compact(status.Awaited)
+	status.AwaitsOnlyMetadata = h.confirmation.hasFailedRefresh.Load() && len(status.Awaited) == 0 &&
+		len(h.listGroups()) > 0 && h.areReplicasCurrent()
 	for _, node := range status.Awaited {
 		h.getPeer(node)
 		if !h.confirmation.getPresence(node).IsAbsent() {
@@ -278,11 +285,20 @@ func (h *Host) advanceConfirmation(ctx context.Context) bool {
 		return false
 	}
 	if c.refusesNewReplicas.Load() {
-		if !h.confirmAbsentReplicas(ctx) || c.config.Metadata.Refresh(ctx) != nil || !h.confirmAbsentReplicas(ctx) {
+		if !h.confirmAbsentReplicas(ctx) {
+			return false
+		}
+		err := c.config.Metadata.Refresh(ctx)
+		if c.hasFailedRefresh.Store(err != nil); err != nil || !h.confirmAbsentReplicas(ctx) {
 			return false
 		}
 		c.refusesNewReplicas.Store(false)
 	}
+	return h.areReplicasCurrent()
+}
+
+// areReplicasCurrent reports whether each replica in which the node is known to vote exists, and has applied its floor.
+func (h *Host) areReplicasCurrent() bool {
 	// A split below its parent's floor adds a group.
 	groups := h.listGroups()
 	return !slices.ContainsFunc(groups, (*Group).isBelowVoteFloor) && !h.lacksVotingReplica() &&

@@ -22,12 +22,20 @@ import (
 type fixedMetadata struct {
 	voters     []nodeID
 	isOutdated atomic.Bool
+	// isUnavailable fails Refresh.
+	isUnavailable atomic.Bool
 	// unansweredNode, unless it is 0, answers no poll.
 	unansweredNode nodeID
 }
 
-func (m *fixedMetadata) ListMembers() ([]nodeID, int)  { return m.voters, len(m.voters) }
-func (m *fixedMetadata) Refresh(context.Context) error { return nil }
+func (m *fixedMetadata) ListMembers() ([]nodeID, int) { return m.voters, len(m.voters) }
+
+func (m *fixedMetadata) Refresh(context.Context) error {
+	if m.isUnavailable.Load() {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
 
 func (m *fixedMetadata) ListAssignedGroups() map[membership.GroupID]AssignedGroup {
 	return map[membership.GroupID]AssignedGroup{testGroup: {Voters: m.voters, Witnesses: m.voters}}
@@ -392,6 +400,27 @@ func TestHungWitnessDelaysOnlyTheReplicasThatNeedIt(t *testing.T) {
 	c.start(2)
 	c.waitUntil("node 2 has confirmed its group", func() bool { return !c.getGroup(1).IsUnconfirmedCopy() })
 	require.False(t, p.host.confirmation.getWitness(3).hasFailedCall, "the call to node 3 has timed out first")
+}
+
+func TestNodeAwaitsOnlyTheMetadataOnceItsReplicasAreCurrent(t *testing.T) {
+	c := startCluster(t, threeNodes...)
+	c.moveLeader(1)
+	c.crash(3)
+	c.write("missed")
+	c.copiedNodes = []nodeID{3}
+	c.copyMetadata.isUnavailable.Store(true)
+	c.block(1, 3)
+	c.block(2, 3)
+	c.start(3)
+	h := c.getProcess(3).host
+	c.waitUntil("the metadata has failed", h.confirmation.hasFailedRefresh.Load)
+	require.False(t, h.GetConfirmationStatus().AwaitsOnlyMetadata, "the replica is below its floor")
+	c.heal()
+	c.waitUntil("only the metadata is awaited", func() bool { return h.GetConfirmationStatus().AwaitsOnlyMetadata })
+	require.True(t, h.GetConfirmationStatus().IsPending)
+	require.True(t, h.confirmation.refusesNewReplicas.Load())
+	c.copyMetadata.isUnavailable.Store(false)
+	c.waitUntilConfirmed(3)
 }
 
 func TestOnlyAWitnessWithoutAProcessIsAbsent(t *testing.T) {
