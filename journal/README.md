@@ -65,6 +65,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [One owner each for the builder's time, the index's memory and a write's cost](builder-scheduler.md)
 - [Write throughput of one node](write-throughput.md)
 - [Combining the calls of concurrent writes](combined-writes.md)
+- [Two limits of the clients that follow from the retention of keys](client-limits-from-key-retention.md)
 - [Linking with code prefixes](prefix-links.md)
 - [Neighbor hints](neighbor-hints.md)
 - [Graph repair and slot reuse](graph-repair.md)
@@ -80,6 +81,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Validating index candidates at the coordinator](query-validation.md)
 - [A read barrier in one round trip to the faster peer](quorum-reads.md)
 - [Reads of several steps beside edits](reads-beside-edits.md)
+- [Hybrid ranks beyond the greatest depth](hybrid-ranks-beyond-the-depth.md)
 - [The lag bound on reads](lag-bound.md)
 - [Field indexes](field-indexes.md)
 - [Lists and disjunctions in the index](keyword-lists.md)
