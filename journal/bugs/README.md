@@ -732,3 +732,4 @@
 - [R901: the repeat of an applied write failed after five changes of embeddings](R901-repeat-fails-after-five-embedding-changes.md)
 - [W923: checking a value in the console changed how the words of `$text` or of a hybrid search matched](W923-console-click-changes-the-text-match.md)
 - [H968: after a power loss, one absent metadata voter made every node unready](H968-absent-metadata-voter-makes-all-nodes-unready.md)
+- [H979: a node did not start on a disk that an unfinished compaction had filled](H979-unfinished-compaction-blocks-the-start.md)
