@@ -15,6 +15,6 @@ The other runs succeeded with the 8 KiB that the start had freed.
 **Test.** `TestOpenNeedsNoSpaceBesideTheOutputOfAnInterruptedCompaction`. With the fix, writes worked at once in all four runs that ended in that state, which alone does not prove it.
 
 **Left.** The first compactions of tables from 0.6.0 may exceed their reservation. They took the reserve for 15 to 110 ms each, and then failed.
-In one of two runs that 0.6.0 left with its reserve, the markers had not freed their space 60 s after the upgrade, with a retention of 5 s. The cause is unknown.
+The same runs showed [a second cause of R383](R383-expired-markers-keep-disk-full.md#a-memtable-that-is-never-flushed).
 
 **Cost.** A second read of Pebble's manifest at a start on a full disk.

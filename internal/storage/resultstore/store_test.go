@@ -71,3 +71,20 @@ func TestCompactDeletedReturnsWhileFlushesFail(t *testing.T) {
 	isDiskFull.Store(false)
 	require.NoError(t, s.Close())
 }
+
+// R383
+func TestCompactDeletedFreesSpaceBesideAnIdleMemtable(t *testing.T) {
+	config := newConfig(vfs.NewMem())
+	config.MemtableBytes = 4 << 20
+	s, err := Open(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
+	// Pebble replaces its first memtable, which is small, and sees no reason to flush it.
+	for i := 0; s.db.Metrics().MemTable.Count == 1; i++ {
+		require.NoError(t, s.Restore(Key{0: 1, 30: byte(i >> 8), 31: byte(i)}, make([]byte, 100)))
+	}
+	require.NoError(t, s.DeleteGroups([]Group{{1}}))
+	require.Eventually(t, func() bool {
+		return s.CompactDeleted(t.Context()) == nil && len(s.deleted) == 0
+	}, time.Minute, time.Millisecond)
+}
