@@ -137,6 +137,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Where slow requests wait](tail-latency.md)
 - [Latency matrix](latency-matrix.md)
 - [The cost of an idle node](idle-cost.md)
+- [The memory and processor time of a replica](replica-memory.md)
 - [Latency of wide fan-outs](fan-out.md)
 - [Choosing replicas, and hedging early](hedging.md)
 - [One saturated copyset](saturated-copyset.md)

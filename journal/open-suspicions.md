@@ -20,10 +20,7 @@ None was reproduced, and none loses data.
 ## Seen once on later code
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
-- 300 concurrent feed calls without a cursor took a 128 MiB node to 135 MiB. Their probes are not charged.
-- Three 128 MiB nodes with 1,024 shards, on four shared cores, had elections and a lag of 425 s under four writers.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
-- Three 128 MiB nodes with 1,024 replicas each, on four shared cores, refused writes for 90 s after `init` in 2 of 5 runs.
 - From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.

@@ -17,5 +17,7 @@ Four runs peaked at 491 to 500 MiB. The change of the loan alone gave 512 MiB, a
 
 **Limit.** A restore may still use that memory, and records that were stored before a node gained its replicas keep theirs. Neither was measured.
 
+[A later change](../replica-memory.md) replaced these amounts, and made a restore leave them too.
+
 **Silent members.** A leader's estimate for a member that is down or catching up omitted that memory, so it could admit up to 18 MiB more than the member would.
 It now withholds the same bytes. `TestPeerEstimateLeavesMemoryToManyReplicas` failed before. This came from reading the code, and was not shown on node processes.

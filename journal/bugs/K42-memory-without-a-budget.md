@@ -28,4 +28,6 @@ With int64 fields, the peak went from 118 to 110 MiB. Each was run once. The sca
 
 **Test.** `TestLargestFilterCompilesToAFewBytesPerValue` allows 100 bytes per value. Without the fix it measured 233 for integers and 342 for keywords.
 
+**Still open.** The excess is not reserved anywhere. Taking it from the request memory would refuse the request that it serves, as in [R23](R23-legal-filter-is-refused.md).
+
 **Cost.** A walk computes its intervals twice, and a scan tests keyword conditions beyond the 16 bitmaps without one. Neither was timed.

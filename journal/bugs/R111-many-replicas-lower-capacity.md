@@ -1,11 +1,15 @@
-# R111: a node with many replicas has less than the documented capacity (open)
+# R111: a node with many replicas has less than the documented capacity (open below 512 MiB)
 
 **Found by** a model reviewer of the documents.
 
-**What it narrows.** A node holds 1,510,000 records at 512 MiB and 64 dimensions. A node reported 1,492,934 with 512 replicas, and 1,515,902 with 256.
+**How it showed.** A 512 MiB node with 384 replicas reported less than the documented capacity.
 
-**What it prevents.** [B33](B33-many-replicas-on-a-full-node.md): a full node exceeded its memory limit.
+**Cause.** The fix of [B33](B33-many-replicas-on-a-full-node.md) took 24 KiB from the records for each replica beyond 256.
 
-**Why both cannot hold.** Replicas and records share one limit. Both would fit only if a replica needed less memory, which was not tried.
+**Fix.** [Replicas take less memory](../replica-memory.md), so from 512 MiB on the records lose nothing. B33's load peaked at 488 MiB on a node with 1,024 replicas, in one run.
+`TestRecordCapacityLeavesMemoryToManyReplicas` compares the capacities.
+
+**What remains.** 1,024 replicas that take writes hold about 24 MiB, and a 128 MiB node has 28 MiB for its records. So the records of a smaller node still lose 24 KiB for each replica
+beyond 512 at 128 MiB, or 682 at 256 MiB. At 128 MiB that threshold was 853, with which a nearly full node refused 99 of 105 requests.
 
 **Test.** `r111_many_replicas_lower_capacity.py`, which is expected to fail.

@@ -218,7 +218,7 @@
 - [B37: concurrent calls of `verify` exceeded the memory limit](B37-concurrent-verify-memory.md)
 - [B38: creates directly after a large purge exceed the lag bound](B38-creates-after-a-purge.md)
 - [B41: one batch of costly embeddings exceeds a short lag bound](B41-one-batch-exceeds-short-lag-bound.md)
-- [B48: concurrent counts take a full node with many shards above its memory limit](B48-counts-exceed-memory-limit.md)
+- [B48: concurrent counts took a full node with many shards above its memory limit](B48-counts-exceed-memory-limit.md)
 - [B49: after deletes on a full node, one create exceeds the lag bound](B49-deletes-leave-no-spare-slots.md)
 - [B57: a compaction takes the last spare slots during a sweep](B57-compaction-takes-the-spare-slots.md)
 - [B58: a recovering replica takes the spare slots without advancing the sweep](B58-recovery-takes-the-spare-slots.md)
@@ -341,7 +341,7 @@
 - [H117: an outdated node that was once the only voter exits beside two healthy voters](H117-stale-former-sole-voter-exits.md)
 - [H120: a decommission shrinks the metadata group to a node with a hung disk](H120-metadata-shrinks-to-hung-disk.md)
 - [H121: on slow disks, every change of the metadata times out](H121-metadata-update-on-slow-disks.md)
-- [H122: `verify` at several small nodes with 1,024 replicas fails (open)](H122-verify-at-several-nodes.md)
+- [H122: `verify` at several small nodes with 1,024 replicas failed](H122-verify-at-several-nodes.md)
 - [H123: a node that sends slowly stops a shard when it regains the leadership](H123-slow-leader-keeps-leadership.md)
 - [H124: a leader that receives slowly keeps its leadership](H124-slowly-receiving-leader-stays.md)
 - [H125: a paused leader is not replaced while its socket buffers drain](H125-paused-leader-counts-as-running.md)
@@ -447,9 +447,9 @@
 - [R107: `recover` refuses a survivor of 0.4.0 if the metadata has no majority](R107-recover-refuses-old-survivor.md)
 - [R108: after clocks step back, an expiry schedule stays suspended](R108-corrected-clocks-suspend-expiry.md)
 - [R109: one fast clock and one stopped node suspend a new schedule](R109-one-fast-clock-postpones-expiry.md)
-- [R110: concurrent `status` requests get `OVERLOADED` while a node is paused (open)](R110-concurrent-status-is-refused.md)
-- [R111: a node with many replicas has less than the documented capacity (open)](R111-many-replicas-lower-capacity.md)
-- [R112: searches that read thousands of candidates wait 3 s for memory (open)](R112-tied-searches-wait-for-memory.md)
+- [R110: concurrent `status` requests got `OVERLOADED` while a node was paused](R110-concurrent-status-is-refused.md)
+- [R111: a node with many replicas has less than the documented capacity (open below 512 MiB)](R111-many-replicas-lower-capacity.md)
+- [R112: searches that read thousands of candidates waited 3 s for memory](R112-tied-searches-wait-for-memory.md)
 - [R113: a repair whose destination is the last ready node started late](R113-repair-waits-for-another-repair.md)
 - [R116: a batch that frees its own room waits for new reports](R116-replacements-wait-for-reports.md)
 - [R126: setting a schedule again did not confirm its field](R126-repeated-set-confirms-no-field.md)
@@ -703,6 +703,9 @@
 - [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
 - [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
 - [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)
+- [H468: empty 128 MiB nodes with 1,024 replicas refused five writes a second](H468-many-replicas-exhaust-request-memory.md)
+- [B892: small writes to many shards took a node above its memory limit](B892-change-index-grows-with-shards.md)
+- [B893: floods took a full node with 1,024 replicas above its memory limit](B893-floods-on-many-shards.md)
 - [H460: one unavailable shard made the Go client refuse reads of the others](H460-unavailable-shard-starves-go-reads.md)
 - [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
 - [W851: a purge that had started was reported as not started](W851-started-purge-reported-as-not-started.md)
