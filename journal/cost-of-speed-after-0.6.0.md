@@ -38,3 +38,24 @@ GOMAXPROCS=4 lagbound bench --nodes 30 --memory-limit 512MiB --records 90000 --d
 The first row includes the time in which the turns grow. I have not found the cause of the others.
 The first suspect is [attached records](attached-records.md): every node that scans now passes a barrier and reads records, also in the longest batches, and these small nodes spend little in their index.
 On [60 full machines](where-the-time-goes.md#beyond-the-job), a search of the mix took 11% more than before, and a sorted query 41% more, in single runs at higher rates.
+
+## Where the CPU time of the thirty nodes went
+
+Alternating runs could not separate the causes, because the machine's speed drifted by more than they differ. So 0.6.0 and a variant ran that command at the same time, each on 16 of the 32 cores, and swapped halves between runs.
+Cells are the variant's CPU time per request over that of 0.6.0, in three runs.
+
+| variant | unfiltered search, the first 3 s | search of the mix | sorted query |
+|---|---|---|---|
+| unchanged | 1.30, 1.29, 1.25 | 1.25, 1.20, 1.24 | 1.10, 1.09, 1.12 |
+| no attached records | 1.29, 1.28, 1.26 | 1.12, 1.13, 1.11 | 1.13, 1.13, 1.04 |
+| no hedges | 1.33, 1.24, 1.27 | 1.18, 1.16, 1.12 | 0.95, 1.05, 0.93 |
+| one barrier in flight, and the batch workers of 0.6.0 | 1.27, 1.24, 1.37 | 1.16, 1.25, 1.19 | 1.12, 1.10, 1.02 |
+| turns of 12 ms from the start | 1.13, 1.10, 1.15 | 1.15, 1.19, 1.23 | 1.03, 1.07, 1.13 |
+| the two rules below, from 95% busy processors | 1.34, 1.34, 1.25 | 1.24, 1.23, 1.21 | 1.03, 1.05, 1.05 |
+| **the same from 85%** | 1.25, 1.27, 1.22 | **1.02, 1.07, 1.01** | **0.97, 1.05, 1.02** |
+
+A coordinator whose processors are that busy now waits four times as long before it hedges, and in long batches attaches records only to the queries that pass a barrier before their scan.
+The barriers were a wrong guess. So was 95%, at which the rules had little effect, probably because a closed loop in turns leaves more of the processors idle than that.
+
+**The first column still misses the limit of 10%.** About half of its excess is the seconds in which the turns grow from none to 12 ms. Turns of 12 ms from the start refused 16% to 74% of that phase's requests.
+The 15% to 20% at the job's load on real machines were not measured again. Below saturation, the rules still spend idle CPU time on latency.

@@ -129,3 +129,47 @@ The threshold of 15% is deleted: every replica above the floor of 5% gains. Belo
 ## Removal
 
 The limit was [deleted](minority-limits.md#the-read-delay-limit) in b50599a8, once barriers no longer waited for the apply of other keys.
+
+## Its return, by the processors of a majority
+
+Without the limit, [a burst got up to 24% of the reads refused](hard-traffic.md#the-breaks). The old limit could not simply return: it followed the slowest replica's wait for apply,
+began only when writes exceeded the drain rate, and refused steady writes at copysets that scans had saturated.
+
+Three nodes of 20,000 x 768, each on one core of a shared AMD EPYC, got 1,500 searches, 1,500 sorted queries and 300 key reads a second, and 1,000 changes of `churn` that rose to 10,000 for 8 s.
+Timers showed where those reads waited:
+
+| signal | before the burst | in it | verdict |
+|---|---|---|---|
+| A batch of apply | 0.1 ms | mostly under 3 ms | The old signal does not see this burst. |
+| The wait for a scan slot | 0 | 0.3 to 52 ms | Used. It is where nodes of many cores queue, but small nodes often show none. |
+| A barrier | under 1 ms | 3 to 10 ms | It includes the network and the peers. |
+| The mean wait of a runnable goroutine | 0.1 to 0.2 ms | 0.9 to 2 ms | Used, times 48. A read took 35 times as long or more. With 24, search p99 stayed at 400 ms and 1.5% were refused (one run). |
+
+A node with stalls but idle processors also had means of 0.3 to 0.5 ms, and no figure from real machines was available. So that wait counts only as the use of the processors rises from 80% to all.
+
+The limit follows the delay that a majority of the replicas reach, so one slow replica causes none. Its floors are half of the drain rate, and 1.1 times the earlier rate, which followers track too.
+The rate first rose more slowly than it fell, and stalls of 200 ms then caused refusals in the simulation.
+
+The builder got no rule of its own. A paused builder delays counts and strong queries, and smaller shares [had gained nothing](burst-latency.md#result).
+The limit keeps the lag under a fifth of the bound, where the builder already yields: it stayed under 0.3 s, and reached 1 s without the limit.
+
+Six alternating pairs, with every answer checked. The driver had one core and used most of it, which adds to the latencies and refusals of both builds.
+
+| in the burst | 75ba8be5 | with the limit |
+|---|---|---|
+| searches refused | 13.8, 16.3, 16.8, 23.2, 15.2, 18.4% | 0, 1.0, 2.6, 0.07, 0.4, 0.05% |
+| search p50, ms | 186 to 277 | 30 to 83 |
+| search p99, ms | 712 to 873 | 188 to 442 |
+| changes accepted a second | 9,262; 7,355; 7,699; 7,742; 7,924; 7,881 | 8,261; 4,713; 3,519; 5,423; 6,272; 5,461 |
+
+**The price is about 30% of the burst's goodput, and some reads are still refused (R889).** A burst that fitted, of 8,000 changes beside 2,300 reads a second, was still admitted whole,
+but its write p50 rose from 18 to 149 ms (one run each). A burst that does not fit beside its reads fails the main job either way, now by its refused writes.
+
+The deleted simulations are back in `read_delay_test.go`, with a contended majority instead of one follower. These differ:
+
+| former test | now |
+|---|---|
+| A burst within the drain rate is admitted whole despite any delay. | Only if the delay stays below its target. The former rule is what starved the reads. |
+| The limit at most doubles the refusals of a slight overload. | Gone for the same reason. |
+| No write is refused after a burst's end. | No write that arrives after it. One or two of the burst's own still time out in the queue. |
+| Stalls cause no refusals. | The same, with stalls of 200 ms instead of `RecordOverload`. |

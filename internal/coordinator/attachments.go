@@ -33,6 +33,10 @@ func (c *collector) planAttachments(assignments []routing.Assignment, totalFract
 	if len(assignments) == 1 && assignments[0].Node == c.coordinator.self {
 		return attachmentPlan{}
 	}
+	// The reads that the result does not need cost more CPU time than a batched round, except in sorted queries.
+	if c.isInLongBatch() && c.router.IsSaturated() && !c.awaitsIndex {
+		return attachmentPlan{}
+	}
 	plan := attachmentPlan{
 		startsBarriers: true, totalCount: computeRerankCount(c.resultLimit),
 		ignoresPayload: c.read.ignoresPayload, distanceMetric: uint32(c.read.using.Metric),

@@ -140,3 +140,21 @@ func TestBatchedSearchesAvoidDeletedRecordsAndAPausedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatedCoordinatorAttachesRecordsOnlyToSortedQueriesOfLongBatches(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 15)
+		f.loadListings(200)
+		f.applyLoad(&peerpb.NodeLoad{ProcessorUse: 1, QueryRate: 1000}, f.Coordinator)
+		f.SetProcessorUse(1)
+		require.Equal(t, listIDs(0, 5), f.listNearestIDs(5))
+		for _, requests := range takeCalls[*peerpb.SearchRequest](f) {
+			require.Nil(t, requests[0].GetScope().GetAttachment())
+		}
+		require.Equal(t, listIDs(0, 5), f.listCheapestIDs(5))
+		for _, requests := range takeCalls[*peerpb.QueryRequest](f) {
+			require.Positive(t, requests[0].GetScope().GetAttachment().GetCount())
+		}
+	})
+}

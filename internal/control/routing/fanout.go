@@ -114,6 +114,7 @@ func (f *fanOut[T]) takeResponses(ctx context.Context, callCount int) {
 			if f.assignments[index].Node == f.Router.self { // That call had no round trip.
 				f.expectedDuration = max(elapsed, f.pacer.GetTypicalDuration())
 			}
+			f.expectedDuration = f.Router.estimateDuration(f.expectedDuration)
 			timer.Reset(getHedgeDelay(f.pacer, f.expectedDuration) - elapsed)
 		}
 	}

@@ -12,7 +12,9 @@ const (
 	// The share of calls that may be hedged falls from maxHedgeShare to minHedgeShare
 	// as the use of the processors rises from idleProcessorUse to saturatedProcessorUse.
 	minHedgeShare, maxHedgeShare            = 0.01, 0.15
-	idleProcessorUse, saturatedProcessorUse = 0.5, 0.95
+	idleProcessorUse, saturatedProcessorUse = 0.5, 0.85
+	// From there on, a call may take saturatedDurationFactor times as long before it is late.
+	saturatedDurationFactor = 4
 
 	// A node is congested by the part of its latency that exceeds normalLatencyFactor times
 	// the typical call. A hedge waits congestionFactor times that long before it goes there.
@@ -26,10 +28,26 @@ const (
 // all nodes, so it stands for those that would run the hedges.
 func (r *Router) SetProcessorUse(use float64) { r.processorUse.Store(math.Float64bits(use)) }
 
-func (r *Router) getHedgeShare() float64 {
+// getSaturation rises from 0 at idleProcessorUse to 1 at saturatedProcessorUse.
+func (r *Router) getSaturation() float64 {
 	use := math.Float64frombits(r.processorUse.Load())
-	saturation := min(max((use-idleProcessorUse)/(saturatedProcessorUse-idleProcessorUse), 0), 1)
-	return maxHedgeShare - saturation*(maxHedgeShare-minHedgeShare)
+	return min(max((use-idleProcessorUse)/(saturatedProcessorUse-idleProcessorUse), 0), 1)
+}
+
+// IsSaturated reports whether the processors are so busy that CPU time matters more than a round trip.
+func (r *Router) IsSaturated() bool { return r.getSaturation() == 1 }
+
+func (r *Router) getHedgeShare() float64 {
+	return maxHedgeShare - r.getSaturation()*(maxHedgeShare-minHedgeShare)
+}
+
+// estimateDuration returns what is expected of the other calls of a step, half of which have taken elapsed.
+// Saturated nodes answer in any order, and a hedge there costs several batched calls.
+func (r *Router) estimateDuration(elapsed time.Duration) time.Duration {
+	if r.IsSaturated() {
+		return saturatedDurationFactor * elapsed
+	}
+	return elapsed
 }
 
 // getPacer returns the pacer of a method. Its typical duration is that of remote calls.

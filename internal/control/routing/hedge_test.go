@@ -164,6 +164,23 @@ func TestHedgesFallAwayAsTheProcessorsFill(t *testing.T) {
 	}
 }
 
+func TestSaturatedRouterHedgesOnlyMuchSlowerCalls(t *testing.T) {
+	for factor, isHedged := range map[time.Duration]bool{3: false, 20: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var callCount atomic.Int32
+			cluster := newTimedCluster(t, func(transport.NodeID) time.Duration {
+				if callCount.Add(1) == 1 {
+					return factor * typicalCallDuration
+				}
+				return typicalCallDuration
+			})
+			cluster.router.SetProcessorUse(saturatedProcessorUse)
+			cluster.timeScan(t)
+			require.Equal(t, isHedged, cluster.countCalls() > copysetCount, "factor %d", factor)
+		})
+	}
+}
+
 func TestSingleReadIsHedgedEarlyAndSingleScanIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTimedCluster(t, func(node transport.NodeID) time.Duration {
