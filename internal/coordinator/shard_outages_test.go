@@ -161,10 +161,11 @@ func TestPartialRequestOmitsAShardWithoutAMajorityOnTime(t *testing.T) {
 				// The last replica responds, but its reads take seconds: for its barrier, or for their own cost.
 				data.getDelay = func(call fakeCall) time.Duration {
 					read, isRead := call.message.(*peerpb.ReadRequest)
-					if call.node != voters[0] || isRead && (hasMajority || len(read.Keys) == 0) {
-						return 0
+					_, isCount := call.message.(*peerpb.CountRequest)
+					if call.node == voters[0] && (isCount || isRead && !hasMajority && len(read.Keys) > 0) {
+						return 2 * time.Second
 					}
-					return 2 * time.Second
+					return 0
 				}
 			})
 			start := time.Now()
