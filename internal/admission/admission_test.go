@@ -299,6 +299,7 @@ func TestSlowReplicaLimitsAnOverloadOnlyUntilItHasCaughtUp(t *testing.T) {
 		s.offer(300_000, computeCatchUpTime(0), false)
 		getBacklog := func() float64 { return float64(s.getLeaderState().AppliedWeight) - s.replicas[2].indexed }
 		backlog := time.Duration(getBacklog() / rate * float64(time.Second))
+		require.Greater(t, getBacklog(), 200_000.0)
 		for end := s.now.Add(computeCatchUpTime(backlog)); getBacklog() >= 200_000; {
 			require.True(t, s.now.Before(end))
 			require.Greater(t, s.offer(300_000, time.Second, false), 0.8*rate)

@@ -157,18 +157,21 @@ func TestWaitingConsumersLeaveRoomForTheLargestWrite(t *testing.T) {
 func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 3)
+		const consumerCount, shardCount = 32, 3
+		f := newFixture(t, shardCount)
 		request := f.openFeed(func(_ context.Context, request *peerpb.ScanChangesRequest) bool {
 			time.Sleep(5 * time.Millisecond)
 			// The probes, which precede all pages, have reservations of their own.
-			if request.AfterSequence != nil {
-				assert.LessOrEqual(t, f.budget.Used(), f.budget.Limit()/2)
+			maxBytes := f.budget.Limit() / 2
+			if request.AfterSequence == nil {
+				maxBytes = max(maxBytes, consumerCount*shardCount*changeProbeBytes)
 			}
+			assert.LessOrEqual(t, f.budget.Used(), maxBytes)
 			return false
 		})
 		f.changeLog.lastSequence.Add(1)
 		var consumers sync.WaitGroup
-		for range 32 {
+		for range consumerCount {
 			consumers.Go(func() {
 				_, err := f.ReadChanges(t.Context(), request)
 				assert.NoError(t, err)
