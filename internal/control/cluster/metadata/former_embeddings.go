@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxRecentChangeCount bounds the changes within the retention of saved results, up to the last add.
-	maxRecentChangeCount = 32
+	maxRecentChangeCount = 128
 	// maxFormerEmbeddingSets has room for the drop of every embedding after that add, so that no drop is refused.
 	maxFormerEmbeddingSets = maxRecentChangeCount + record.MaxEmbeddingCount
 	// formerEmbeddingsRetention exceeds that of the saved results of idempotency keys.
@@ -29,11 +29,18 @@ type FormerEmbeddings struct {
 	ReplacedAt int64 `json:"replaced_at"`
 }
 
+func (f *FormerEmbeddings) isRetained(now time.Time) bool {
+	return now.Sub(time.Unix(f.ReplacedAt, 0)) < formerEmbeddingsRetention
+}
+
 // RecordFormerEmbeddings remembers the embeddings of previous, if s has added or dropped one.
 func (s *State) RecordFormerEmbeddings(previous *record.Schema, now time.Time) {
 	if s.Schema.LastEmbeddingSerial != previous.LastEmbeddingSerial || s.Schema.DropCount != previous.DropCount {
 		former := FormerEmbeddings{previous.Dimensions, previous.Metric, previous.Embeddings, now.Unix()}
 		keptCount := min(len(s.FormerEmbeddings), maxFormerEmbeddingSets-1)
+		for keptCount > 0 && !s.FormerEmbeddings[keptCount-1].isRetained(now) {
+			keptCount--
+		}
 		s.FormerEmbeddings = slices.Concat([]FormerEmbeddings{former}, s.FormerEmbeddings[:keptCount])
 	}
 }
@@ -54,7 +61,7 @@ func (s *State) CheckEmbeddingChangeRate(now time.Time) error {
 // ListFormerSchemas returns the schema with each set of embeddings under which a saved result may have been encoded.
 func (s *State) ListFormerSchemas(now time.Time) (schemas []*record.Schema) {
 	for _, former := range s.FormerEmbeddings {
-		if now.Sub(time.Unix(former.ReplacedAt, 0)) < formerEmbeddingsRetention {
+		if former.isRetained(now) {
 			schema := *s.Schema
 			schema.Dimensions, schema.Metric, schema.Embeddings = former.Dimensions, former.Metric, former.Embeddings
 			schemas = append(schemas, &schema)

@@ -23,10 +23,14 @@ func TestNoSetOfEmbeddingsIsForgottenWhileASavedResultNeedsIt(t *testing.T) {
 	for state.CheckEmbeddingChangeRate(now) == nil {
 		changeEmbeddings()
 	}
-	require.Equal(t, 32, changeCount)
+	require.Equal(t, 128, changeCount)
 	for range record.MaxEmbeddingCount { // Drops are never refused.
 		changeEmbeddings()
 	}
-	require.ErrorContains(t, state.CheckEmbeddingChangeRate(now.Add(lagboundv1.KeyRetention)), "32 times")
+	require.ErrorContains(t, state.CheckEmbeddingChangeRate(now.Add(lagboundv1.KeyRetention)), "128 times")
 	require.NoError(t, state.CheckEmbeddingChangeRate(now.Add(lagboundv1.KeyRetention+time.Second)))
+
+	now, changeCount = now.Add(formerEmbeddingsRetention), 0
+	changeEmbeddings()
+	require.Len(t, state.FormerEmbeddings, 1)
 }
