@@ -16,5 +16,5 @@ The first two fixes were measured together, and the first also shortened the pee
 **Tests.** `TestThrottleRepeatsNoCollectionThatFreesNothing`, `TestFewCallsDescribeManyReplicasAtOnce`, `TestStatusOfManyShardsIsWrittenInSmallParts` and `TestRefreshWaitsForASlot`.
 Only the flood test covers the accept loop, the list of shards, and the wait of a report.
 
-**Limit.** With 1,024 shards, 11 of the 41 floods were run after their fixes, and not all on the final code. They peaked at 115 to 126 MiB, which leaves little room, and some had no successful response.
+**Limit.** With 1,024 shards, 15 of the 41 floods were run after their fixes, and not all on the final code. They peaked at 115 to 126 MiB, which leaves little room, and some had no successful response.
 A peer call below 1 KiB still has no reservation, so only the limit of 1,024 such calls bounds them.

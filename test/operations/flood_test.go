@@ -61,7 +61,7 @@ func TestFloodOfAnyRequestStaysWithinTheMemoryLimit(t *testing.T) {
 					})
 				}
 			}
-			for _, line := range []string{"GET /v1/status", "GET /v1/changes", "GET /metrics", "POST /v1/count"} {
+			for _, line := range []string{"GET /v1/status", "POST /v1/changes", "GET /metrics", "POST /v1/count"} {
 				c.checkFlood(t, strings.ReplaceAll(line, "/", "_"), func(deadline time.Time, counts *floodCounts) error {
 					var connections sync.WaitGroup
 					for range 3 {
@@ -219,8 +219,12 @@ func sendHTTPFlood(address, requestLine string, deadline time.Time, counts *floo
 	client := http.Client{Transport: &http.Transport{}, Timeout: 10 * time.Second}
 	defer client.CloseIdleConnections()
 	method, path, _ := strings.Cut(requestLine, " ")
+	body := ""
+	if method == http.MethodPost {
+		body = "{}"
+	}
 	for time.Now().Before(deadline) {
-		request, _ := http.NewRequest(method, "http://"+address+path, strings.NewReader("{}")) //nolint:noctx // It has a timeout.
+		request, _ := http.NewRequest(method, "http://"+address+path, strings.NewReader(body)) //nolint:noctx // It has a timeout.
 		if response, err := client.Do(request); err == nil {
 			_, err = io.Copy(io.Discard, response.Body)
 			counts.addResponse(errors.Join(err, response.Body.Close()) == nil && response.StatusCode == http.StatusOK)
