@@ -738,3 +738,4 @@
 - [H979: a node did not start on a disk that an unfinished compaction had filled](H979-unfinished-compaction-blocks-the-start.md)
 - [R840: an overload of costly searches lowered the served rate, and got cheap ones refused](R840-costly-searches-waste-capacity.md)
 - [R889: a burst of writes gets reads refused (reduced, still open)](R889-write-burst-gets-reads-refused.md)
+- [H980: a purge with a large filter deadlocked all shards on a disk that root had filled](H980-purge-deadlocks-on-root-filled-disk.md)

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"math"
+
 	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/storage/store"
 )
@@ -12,6 +14,11 @@ const maxPartBytes = 2 * maxTransactionBytes
 // records that an entry touches, and a full disk may limit the size of a commit.
 func (t *transaction) needsPart() bool {
 	return t.header.Version < deferralVersion && t.getRowBytes() >= maxPartBytes || t.fillsFrame()
+}
+
+// mayNeedParts reports whether needsPart can become true during the current entry.
+func (t *transaction) mayNeedParts() bool {
+	return t.header.Version < deferralVersion || t.maxFrameBytes < math.MaxInt
 }
 
 // fillsFrame reports whether the next operation may take the commit above the store's limit. A frame has a record

@@ -100,7 +100,7 @@ func (p *Purge) applyTo(t *transaction) (Result, error) {
 	if progress.Done {
 		return Result{}, nil
 	}
-	if t.header.Version < deferralVersion {
+	if t.mayNeedParts() {
 		// The holder of the store's group may wait for filterBytes.
 		if err := t.beginGroup(); err != nil {
 			return Result{}, err
