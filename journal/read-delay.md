@@ -165,6 +165,9 @@ Six alternating pairs, with every answer checked. The driver had one core and us
 **The price is about 30% of the burst's goodput, and some reads are still refused (R889).** A burst that fitted, of 8,000 changes beside 2,300 reads a second, was still admitted whole,
 but its write p50 rose from 18 to 149 ms (one run each). A burst that does not fit beside its reads fails the main job either way, now by its refused writes.
 
+Closed-loop writers beside the default reads lose nothing. Three nodes with `GOMAXPROCS=4` on 13 cores took 61,100 to 66,400 changes of `churn` a second against 61,100 to 68,600,
+and 121,700 to 134,500 of `marketplace` against 124,400 to 133,100, in three alternating runs.
+
 The deleted simulations are back in `read_delay_test.go`, with a contended majority instead of one follower. These differ:
 
 | former test | now |

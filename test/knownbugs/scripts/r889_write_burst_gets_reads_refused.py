@@ -13,10 +13,10 @@ from cluster import BASE_PORT, Cluster
 from support import IS_CONTROL, report_verdict
 
 LOAD_FLAGS = (
-    "--records 20000 --mix churn --rate 1000 --search-rate 1500 --query-rate 1500 --read-rate 300 --duration 22s "
+    "--records 20000 --mix churn --rate 1000 --search-rate 1800 --query-rate 1800 --read-rate 300 --duration 14s "
     "--recall-queries 0 --search-only-duration 0 --read-back-fraction 0 --skip-verify"
 )
-BURST_FLAGS = "--burst-factor 10 --burst-start 12s --burst-length 8s"
+BURST_FLAGS = "--burst-factor 10 --burst-start 4s --burst-length 8s"
 
 os.environ["GOMAXPROCS"] = "2"
 with Cluster(sys.argv[1], BASE_PORT, memory_mib=512, init_flags=["--dimensions", "768"]) as cluster:
