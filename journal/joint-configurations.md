@@ -58,11 +58,12 @@ Three nodes joined three others on four cores of a shared AMD EPYC VM, with 100,
 | from the first removal of a replica to the last, s | 7.0, 8.0, 7.9 | 8.8, 7.6, 7.0 |
 
 No request was unserved. The write p99 still rises about three times during the moves, as [before](zone-recovery.md#the-priority-of-transfers). With 3,000 records and 1,000 changes a second it rose from 14 to 19 ms, in one run.
-That points to the processor time of transfers and index builds, and not to the membership changes or handovers.
+That points to the processor time of transfers and index builds, and not to the membership changes or handovers. It is the known issue U57.
 
 ## What is left
 
-A replica that is replaced on its own node, because it diverged or its disk is full, is demoted first. Its shard has two voters until the new replica has caught up.
+A replica that is replaced on its own node, because it diverged or its disk is full, is demoted first. Its shard has two voters until the new replica has caught up ([H1002](bugs/H1002-two-voters-while-a-replica-is-copied-again.md)).
+[H1000](bugs/H1000-zone-loss-during-a-move-before-finalization.md) and [H1001](bugs/H1001-zone-loss-with-four-metadata-voters.md) are the two other gaps.
 
 The metadata group of a cluster that shrinks to two nodes ends with one voter. An older lead said that it loses its majority if that voter fails before the last demotion.
 It does so after that demotion too, so no order of the steps helps.

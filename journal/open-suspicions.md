@@ -21,9 +21,28 @@ None was reproduced, and none loses data.
 
 - The change feed had no success for 6 s in a run with restored and empty disks.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
-- From reading: tables of saved results can exhaust a limit on open files as low as 128 (R129).
+- From reading: tables of saved results can exhaust a limit on open files as low as 128 ([R129](bugs/R129-saved-results-exhaust-descriptors.md)).
 - From reading: on a nearly full node, a change may wait for the rest of a sweep if keywords or a new index lower the capacity by about 7% during it,
   if a row lacks memory that only the sweep frees, or if some replicas serve during a catch-up.
+
+## Leads on slow nodes and power losses
+
+A model tester of 0.7.0 noted these, and did not reproduce them. None loses data.
+
+- Searches with `allow_partial` took about 1 s in the first 11 s after a power loss, with one node absent.
+- A start needs about 20 serial syncs, so the peers of a node with syncs of 500 ms wait 11 s for it.
+- With 200 shards, only 120 replicas moved in 80 s.
+- A node that only waits for a slow snapshot may be marked as too slow.
+- A long pause may fill a node's listen backlog. Its peers would then take it for absent, and advise `resume`.
+
+## Limits of fixes
+
+- A join that asks a slow member first waits 9 s.
+- A stopped leader delays the Go client's writes by 1.2 s, [about twice an election](onset-of-slowness.md).
+- A node or client that sheds writes [also sheds the repeats](bugs/R879-repeat-needs-admission.md) of applied ones.
+- An unavailable shard [postpones the next scheduled purge](bugs/R880-update-waits-for-every-shard.md).
+- A caller that cancels a combined write [cannot withdraw it](bugs/W960-timed-out-part-overwrites-the-next-write.md), so a node may retry it for 3 s. The guarantees allow that.
+- The scan of the largest filter [uses memory without a budget](bugs/K42-memory-without-a-budget.md). It stayed below the limit.
 
 ## Documents that disagree
 
@@ -32,8 +51,8 @@ These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
 | id | one statement | what differs | evidence |
 |---|---|---|---|
 | CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | [K40](bugs/K40-slow-replica-lags.md). | its script |
-| CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while a program that retries without a pause keeps a majority below half of its reserve. | [stated](bugs/K48-disk-limits.md) |
-| CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [K41](bugs/K41-reads-in-a-burst.md). | stated |
+| CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while a program that retries without a pause keeps a majority below half of its reserve. | [its script](bugs/K48-disk-limits.md) |
+| CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [R889](bugs/R889-write-burst-gets-reads-refused.md). | its script |
 | CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
 | CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of memory. | stated |
 | CON-20 | Each class of search has a recall of 0.95. | K21. | stated |

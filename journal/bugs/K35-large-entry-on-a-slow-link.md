@@ -53,3 +53,5 @@ A limit also stops the combining of calls, so a node that restarted in an overlo
 
 **Third fix.** A model tester suspected that a shard which keeps answering `UNAVAILABLE` fills every call that has room for one shard. It did, so the leader's other shards waited for its retry timeout.
 They are now sent before its retry (`TestUnavailableShardDelaysNoOtherInALimitedCall`).
+
+`k35_large_batch_on_slow_links_causes_elections.py` shows the elections that remain.

@@ -20,3 +20,5 @@ Without the command or the flag they wait in both runs, which is the default.
 
 Stopping them once n4 starts would not help either. They may have acknowledged new writes by then, so each of the two histories has writes that the other lacks.
 The nodes also see the same events as in the documented way to give up the later writes, which is to stop n4 during `resume`. So both sides keep their data, and n4 reports the rollback.
+
+`l801_later_witness_does_not_stop_resumed_nodes.py` shows that case.

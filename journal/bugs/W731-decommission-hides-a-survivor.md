@@ -13,3 +13,5 @@ That survivor's own metadata still listed the other as a member.
 **Tests.** `TestLostNodesAwaitASurvivorBesideADecommissionedOne` and `TestKeysOfADepartedNodeCountUntilEveryMemberReports`.
 
 **Cost.** While a member stays down, each node that is decommissioned or replaced with its replicas on its disk adds to the sum. A reboot of all voters can then need `resume`.
+
+**What remains.** Lost nodes that have decommissioned every survivor await nobody, as `w731_lost_nodes_serve_after_decommissioning_the_survivor.py` shows.

@@ -1,16 +1,13 @@
 """Sends requests at fixed rates, with the program in sendload."""
 
-import hashlib
 import json
 import os
-import random
 import subprocess
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
 from typing import Literal
 
 from cluster import JSON, Cluster
-from support import write_all
 
 DIMENSIONS = 64  # The default of init.
 
@@ -77,21 +74,3 @@ class LoadSender:
 
 def list_ids(count: int) -> list[str]:
     return [f"r{i}" for i in range(count)]
-
-
-def put_records(cluster: Cluster, count: int) -> list[str]:
-    """Returns the ids of the records, which have embeddings."""
-    ids = list_ids(count)
-    write_all(cluster, [{"op": "put", "id": i, "embedding": list(random.randbytes(DIMENSIONS))} for i in ids])
-    return ids
-
-
-def partition_ids(cluster: Cluster, ids: list[str], index: int) -> tuple[list[str], list[str]]:
-    """Returns the ids whose shards have no replica on the node at index, and the others. No shard may have split."""
-    shard_nodes = cluster.list_shard_nodes()
-
-    def is_on_node(record_id: str) -> bool:
-        id_hash = int.from_bytes(hashlib.sha256(record_id.encode()).digest()[:8])
-        return index in shard_nodes[id_hash * len(shard_nodes) >> 64]
-
-    return [i for i in ids if not is_on_node(i)], [i for i in ids if is_on_node(i)]

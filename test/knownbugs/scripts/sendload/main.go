@@ -102,11 +102,18 @@ func (s *sender) sendHTTP(ctx context.Context, stream stream) (err error) {
 		method, path = http.MethodGet, "/v1/records/"+stream.selectID()
 	case "search":
 		body, err = json.Marshal(map[string]any{"embedding": generateEmbedding(), "allow_partial": stream.AllowPartial})
-		if err != nil {
-			return err
+	case "put":
+		operations := make([]map[string]any, stream.BatchSize)
+		for i := range operations {
+			operations[i] = map[string]any{"op": "put", "id": stream.selectID(), "embedding": generateEmbedding()}
 		}
+		path = "/v1/write"
+		body, err = json.Marshal(map[string]any{"operations": operations})
 	default:
 		log.Fatalf("the kind %q is not supported over HTTP", stream.Kind)
+	}
+	if err != nil {
+		return err
 	}
 	url := "http://" + s.HTTPAddresses[rand.IntN(len(s.HTTPAddresses))] + path
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
@@ -119,7 +126,7 @@ func (s *sender) sendHTTP(ctx context.Context, stream stream) (err error) {
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && (response.StatusCode != http.StatusOK || bytes.Contains(text, []byte(`"error":`))) {
 		return fmt.Errorf("HTTP %d: %s", response.StatusCode, bytes.TrimSpace(text))
 	}
 	return err

@@ -1,0 +1,11 @@
+# R1006: a Python write with a key ends after 5 minutes
+
+**Status:** open. It was a known issue without a test. **Reproduced by** a model developer.
+
+**How it showed.** An iterator paused for 301 s before its last operation, and all 2,001 operations failed without being sent. Without a key, all succeeded.
+
+**Cause.** Any call with the caller's key may be a repeat, so no request of it may outlive the saved results of that key.
+
+**Why it is open.** No fix was attempted.
+
+**Test.** `r1006_python_write_with_key_ends_after_five_minutes.py`.
