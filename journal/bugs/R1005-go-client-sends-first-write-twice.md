@@ -6,6 +6,6 @@
 
 **Cause.** The first attempt reads the node's clock, which [bounds the age](L2-late-writes.md) of later attempts. It has no effect.
 
-**Why it is open.** No fix was attempted.
+**Why it is open.** [No safe fix was found](../client-limits-from-key-retention.md).
 
 **Test.** `r1005_go_client_sends_first_write_twice.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Any call with the caller's key may be a repeat, so no request of it may outlive the saved results of that key.
 
-**Why it is open.** No fix was attempted.
+**Why it is open.** [No safe fix was found](../client-limits-from-key-retention.md).
 
 **Test.** `r1006_python_write_with_key_ends_after_five_minutes.py`.
