@@ -161,10 +161,10 @@ func TestPagesLeaveHalfOfTheRequestMemory(t *testing.T) {
 		f := newFixture(t, shardCount)
 		request := f.openFeed(func(_ context.Context, request *peerpb.ScanChangesRequest) bool {
 			time.Sleep(5 * time.Millisecond)
-			// The probes, which precede all pages, have reservations of their own.
+			// The probes have reservations of their own. The first pages begin at the instant at which the last probes end.
 			maxBytes := f.budget.Limit() / 2
 			if request.AfterSequence == nil {
-				maxBytes = max(maxBytes, consumerCount*shardCount*changeProbeBytes)
+				maxBytes += consumerCount * shardCount * changeProbeBytes
 			}
 			assert.LessOrEqual(t, f.budget.Used(), maxBytes)
 			return false

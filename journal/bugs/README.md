@@ -749,3 +749,6 @@
 - [R1008: the drop of a text field delays counts with a text (open)](R1008-text-field-drop-delays-counts.md)
 - [H1009: deletes stop after a program of root has filled the disk (open)](H1009-root-program-leaves-no-space-for-deletes.md)
 - [U57: writes are slower while nodes are added (open)](U57-added-nodes-slow-writes.md)
+- [H981: after a restore, an unfinished change of the language passed a node that was down](H981-restored-language-change-passes-a-down-node.md)
+- [H982: on a disk that root had filled, the term statistics stopped all deletes](H982-term-statistics-stop-deletes.md)
+- [B853: on a starved node, a flood of refused calls accumulated outside every budget](B853-refused-calls-accumulate.md)

@@ -94,7 +94,6 @@ func (r reports) findCompleteComponents(state *metadata.State) []record.Componen
 
 // awaitsNode reports whether the replacement of the text index must wait for a node that has replicas and no report, or
 // has yet to receive or index one. That node may lack the memory for the new index, and would lose the present one.
-// This applies to an upgrade, which no estimate has checked, and to an index that a node has suspended.
 func (r reports) awaitsNode(state *metadata.State) bool {
 	isAwaited := func(node metadata.Node) bool {
 		return r[node.ID] == nil || r[node.ID].HasUnindexedReplicas ||
@@ -103,11 +102,10 @@ func (r reports) awaitsNode(state *metadata.State) bool {
 			})
 	}
 	next := state.Schema.GetTextReplacement()
-	return next != nil && (textschema.IsUpgrading(state.Schema) || next.ID == state.SuspendedTextIndex) &&
-		slices.ContainsFunc(listNodesWithReplicas(state), isAwaited)
+	return next != nil && next.ID == state.GuardedTextIndex && slices.ContainsFunc(listNodesWithReplicas(state), isAwaited)
 }
 
-// findSuspendedText returns the next value of state.SuspendedTextIndex.
+// findSuspendedText returns the next value of state.GuardedTextIndex.
 func (r reports) findSuspendedText(state *metadata.State) record.ComponentID {
 	next := state.Schema.GetTextReplacement()
 	for _, report := range r {
@@ -115,7 +113,7 @@ func (r reports) findSuspendedText(state *metadata.State) record.ComponentID {
 			return next.ID
 		}
 	}
-	return state.SuspendedTextIndex
+	return state.GuardedTextIndex
 }
 
 func hasComponent(report *peerpb.GetProgressResponse, id record.ComponentID) bool {
@@ -165,12 +163,12 @@ func (m *Manager) superviseBackfills(ctx context.Context) {
 		}
 		complete, components := collected.findCompleteFields(polled), collected.findCompleteComponents(polled)
 		suspended := collected.findSuspendedText(polled)
-		if complete == 0 && len(components) == 0 && suspended == polled.SuspendedTextIndex {
+		if complete == 0 && len(components) == 0 && suspended == polled.GuardedTextIndex {
 			continue
 		}
 		err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 			if state.Schema.Version == polled.Schema.Version {
-				state.SuspendedTextIndex = suspended
+				state.GuardedTextIndex = suspended
 				state.Schema.Building &^= complete
 				for _, id := range components {
 					state.Schema.CompleteComponent(id)

@@ -35,7 +35,7 @@ func TestFieldNeedsTheCheckpointsOfAMajorityOfEachShard(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode(t *testing.T) {
+func TestOnlyAnUpgradedOrGuardedTextIndexWaitsForASilentNode(t *testing.T) {
 	schema := &record.Schema{}
 	require.NoError(t, schema.AddField("title", "text"))
 	require.NoError(t, textschema.InitializeIndex(schema, version.Previous))
@@ -53,7 +53,8 @@ func TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode(t *testing.T) {
 		}
 		return len(collected.findCompleteComponents(state)) > 0
 	}
-	textschema.PlanUpgrade(schema, version.Current)
+	state.ClusterVersion = version.Current
+	planTextUpgrade(state)
 	require.False(t, isComplete(1, 2, 4))
 	require.True(t, isComplete(1, 2, 3), "node 4 has no replica")
 	rebuildingID = 3
@@ -68,12 +69,17 @@ func TestOnlyAnUpgradedOrSuspendedTextIndexWaitsForASilentNode(t *testing.T) {
 	textschema.PlanIndex(schema, version.Current)
 	require.True(t, isComplete(1, 2), "a new language needs only a majority")
 
-	require.Zero(t, reports{3: {}}.findSuspendedText(state))
-	state.SuspendedTextIndex = reports{3: {BlockedReason: "no memory"}}.findSuspendedText(state)
+	require.Equal(t, state.GuardedTextIndex, reports{3: {}}.findSuspendedText(state))
+	state.GuardedTextIndex = reports{3: {BlockedReason: "no memory"}}.findSuspendedText(state)
 	require.False(t, isComplete(1, 2, 4), "node 3 has suspended the index")
 	state.Shards[0].Target = nil
 	require.False(t, isComplete(1, 2))
 	require.True(t, isComplete(1, 2, 3))
+
+	schema.CompleteComponent(schema.Text.NextIndex.ID)
+	schema.Text.Language = "es" // As after the restore of an unfinished change of the language.
+	planTextUpgrade(state)
+	require.False(t, isComplete(1, 2))
 }
 
 func TestReplacedNodesAreNotAskedForTheirFreeMemory(t *testing.T) {

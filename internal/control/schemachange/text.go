@@ -94,12 +94,20 @@ func needsTextUpgrade(state *metadata.State) bool {
 	return state.GetRestoringBackupID() == "" && textschema.NeedsUpgrade(state.Schema, state.GetClusterVersion())
 }
 
+// planTextUpgrade plans an index that no estimate has checked, and that therefore waits for every node.
+func planTextUpgrade(state *metadata.State) {
+	textschema.PlanUpgrade(state.Schema, state.GetClusterVersion())
+	if next := state.Schema.Text.NextIndex; next != nil {
+		state.GuardedTextIndex = next.ID
+	}
+}
+
 // upgradeTextIndex starts the replacement of a text index that has an outdated analyzer. A node that lacks the memory
 // suspends its build, as for any replacement.
 func (m *Manager) upgradeTextIndex(ctx context.Context) {
 	err := m.updateSchema(ctx, func(_ context.Context, state *metadata.State) error {
 		if needsTextUpgrade(state) {
-			textschema.PlanUpgrade(state.Schema, state.GetClusterVersion())
+			planTextUpgrade(state)
 		}
 		return nil
 	})

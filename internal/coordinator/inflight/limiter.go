@@ -56,6 +56,8 @@ const (
 type Limiter struct {
 	// AdmitWrite, if set before the first request, may refuse a Write.
 	AdmitWrite func() error
+	// BeforeWait, if set likewise, gets the context of each request that is about to wait for memory.
+	BeforeWait func(context.Context)
 
 	budget       *memory.Budget
 	waiterCounts [memory.ClassCount]atomic.Int32
@@ -240,6 +242,9 @@ func (r *Reservation) waitToGrow(total int64) bool {
 	defer waiterCount.Add(-1)
 	if waiterCount.Add(1) > maxWaiterCount {
 		return false
+	}
+	if r.limiter.BeforeWait != nil {
+		r.limiter.BeforeWait(r.ctx)
 	}
 	deadline := time.Now().Add(maxWait)
 	for delay := time.Millisecond; r.ctx.Err() == nil && time.Now().Before(deadline); delay = min(2*delay, 8*time.Millisecond) {

@@ -85,6 +85,7 @@ func NewServer(config Config) *grpc.Server {
 	s := &server{config: config, limiter: inflight.NewLimiter(config.Budget, config.Connections, size)}
 	s.limiter.AdmitWrite = config.AdmitWrite
 	s.startQueue = newStartQueue()
+	s.limiter.BeforeWait = s.startQueue.removeCall
 	ctx, cancel := context.WithCancel(context.Background())
 	grpcServer := grpc.NewServer(
 		grpc.Creds(newCredentials(ctx, config.TLS, s.limiter, s.startQueue)),

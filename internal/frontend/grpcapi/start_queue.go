@@ -11,7 +11,7 @@ import (
 // maxUnstartedCalls is the length of a startQueue at which connections deliver no more input.
 const maxUnstartedCalls = 64
 
-// startQueue counts the calls that grpc-go has allocated and whose handlers have not started.
+// startQueue counts the calls that grpc-go has allocated and that have neither memory, nor a slot to wait for it.
 // No budget covers such a call, and readers can create them faster than the scheduler runs them.
 type startQueue struct {
 	length  atomic.Int64
@@ -29,9 +29,10 @@ func (q *startQueue) addCall(ctx context.Context, _ *tap.Info) (context.Context,
 	return context.WithValue(ctx, stopRemovalKey{}, context.AfterFunc(ctx, q.decrementLength)), nil
 }
 
-// removeCall is called by every handler before it admits its call.
+// removeCall follows the admission of a unary call, and precedes any wait for more than CPU time. It may be repeated.
+// A refused call stays until its handler returns, or else a flood would accumulate behind a lock whose holder is preempted.
 func (q *startQueue) removeCall(ctx context.Context) {
-	if stopRemoval := ctx.Value(stopRemovalKey{}).(func() bool); stopRemoval() {
+	if stopRemoval, exists := ctx.Value(stopRemovalKey{}).(func() bool); exists && stopRemoval() {
 		q.decrementLength()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -48,7 +49,7 @@ type call struct {
 func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	// Throttled calls fill the startQueue, which stops the connections' readers.
 	m.server.limiter.ThrottleCall()
-	m.server.startQueue.removeCall(stream.Context())
+	defer m.server.startQueue.removeCall(stream.Context())
 	start := time.Now()
 	ctx, trace := m.startTrace(stream)
 	var failure *apierror.Error
@@ -74,6 +75,10 @@ func (m unaryMethod) serve(service any, stream grpc.ServerStream) error {
 	}
 	m.requests.Record(start, failure)
 	trace.Finish(failure)
+	// The encoding takes locks, so it must not be left to grpc-go, which follows removeCall.
+	if encoded, hasStatus := status.FromError(err); hasStatus {
+		return encoded.Err()
+	}
 	return err
 }
 
@@ -122,6 +127,7 @@ func (m unaryMethod) dispatch(ctx context.Context, service any, stream grpc.Serv
 	if err != nil {
 		return err
 	}
+	m.server.startQueue.removeCall(ctx)
 	c := &call{server: m.server, connection: getConnection(ctx), reservation: reservation}
 	response, err := m.invoke(inflight.WithReservation(ctx, reservation), service, c)
 	if err != nil {

@@ -29,8 +29,9 @@ type State struct {
 	ClusterVersion version.Version `json:"cluster_version,omitempty"`
 	// FormerEmbeddings starts with the newest, and is never modified. An update by release 0.6.0 drops it.
 	FormerEmbeddings []FormerEmbeddings `json:"former_embeddings,omitempty"`
-	// SuspendedTextIndex is the last replacement of the text index that a node has lacked memory for. Release 0.6.0 drops it.
-	SuspendedTextIndex record.ComponentID `json:"suspended_text_index,omitempty"`
+	// GuardedTextIndex is the last replacement of the text index that a node has suspended, or that no estimate
+	// has checked. It is complete only once every node has it. An update by release 0.6.0 drops the field.
+	GuardedTextIndex record.ComponentID `json:"guarded_text_index,omitempty"`
 
 	Nodes            []Node `json:"nodes"`
 	InitialNodeCount int    `json:"initial_node_count"`

@@ -159,9 +159,3 @@ func PlanUpgrade(schema *record.Schema, clusterVersion version.Version) {
 		schema.PlanTextIndex()
 	}
 }
-
-// IsUpgrading reports whether the text index has a replacement that differs only in the version of its analyzer.
-func IsUpgrading(schema *record.Schema) bool {
-	present, next := schema.Text.Index, schema.GetTextReplacement()
-	return next != nil && hasLanguage(present, schema.Text.Language) && slices.Equal(present.ListFields(), next.Fields)
-}
