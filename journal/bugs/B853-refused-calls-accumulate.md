@@ -13,3 +13,4 @@ The stacks showed the first encoding of a status, which initializes its message 
 stopped all connections for 80 s in 3 of 112 runs, probably because grpc-go ends that context on a broken connection only through the reader, which was waiting for the queue.
 
 **Test.** The same test, unchanged.
+With a fourteenth of a core, it then failed in 1 of 672 runs, and exceeded 2,000 goroutines in 4. That remaining wait was not identified.
