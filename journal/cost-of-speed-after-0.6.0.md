@@ -59,3 +59,18 @@ The barriers were a wrong guess. So was 95%, at which the rules had little effec
 
 **The first column still misses the limit of 10%.** About half of its excess is the seconds in which the turns grow from none to 12 ms. Turns of 12 ms from the start refused 16% to 74% of that phase's requests.
 The 15% to 20% at the job's load on real machines were not measured again. Below saturation, the rules still spend idle CPU time on latency.
+
+## After the fixes for slow machines and full nodes
+
+The two runs on three nodes were repeated with d40c564e and 4a867c77, in three alternating pairs on 32 AMD EPYC cores. Cells are µs of CPU time, as the median and the range. Every run exited with 0.
+
+| | 0.6.0 | now | ratio |
+|---|---|---|---|
+| 64 dimensions, per change | 289 (280-335) | 251 (242-284) | 0.87 |
+| 64 dimensions, per search of the mix | 878 (805-920) | 867 (802-935) | 0.99 |
+| 64 dimensions, per sorted query | 765 (738-775) | 689 (672-782) | 0.90 |
+| 768 dimensions, per change | 439 (383-501) | 375 (360-376) | 0.85 |
+| 768 dimensions, per search of the mix | 1,013 (974-1,047) | 993 (956-1,052) | 0.98 |
+| 768 dimensions, per sorted query | 656 (639-673) | 640 (632-815) | 0.98 |
+
+The host withheld about three times as much from the runs of 0.6.0, so these show no loss, but no gain either.

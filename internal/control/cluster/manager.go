@@ -134,6 +134,9 @@ type Manager struct {
 	updateToken chan struct{}
 	// refreshSlots has an element for each Refresh that is exchanging states.
 	refreshSlots chan struct{}
+	// refreshCount is the number of those exchanges that have begun, and lastRefresh is the last to succeed.
+	refreshCount atomic.Uint64
+	lastRefresh  atomic.Pointer[refreshResult]
 	// adoptionToken admits one goroutine of AdoptBytes at a time, so that a hung disk does not accumulate them.
 	adoptionToken chan struct{}
 

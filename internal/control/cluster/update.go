@@ -42,12 +42,28 @@ func (m *Manager) Refresh(ctx context.Context) (*metadata.State, error) {
 	if m.lacksAnnouncedSchema() {
 		concurrent.Signal(m.schemaAwaited)
 	}
+	earlierCount := m.refreshCount.Load()
 	select {
 	case m.refreshSlots <- struct{}{}:
 		defer func() { <-m.refreshSlots }()
 	case <-ctx.Done(): // The exchange then fails at once.
 	}
-	return m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: m.getStateVersion()})
+	// An exchange that began after this call serves it too, so the queue drains within two round trips.
+	if last := m.lastRefresh.Load(); last != nil && last.number > earlierCount {
+		return last.state, nil
+	}
+	number := m.refreshCount.Add(1)
+	state, err := m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{StateVersion: m.getStateVersion()})
+	if err == nil {
+		m.lastRefresh.Store(&refreshResult{number, state})
+	}
+	return state, err
+}
+
+// refreshResult is that of the exchange with which Manager.refreshCount reached number.
+type refreshResult struct {
+	number uint64
+	state  *metadata.State
 }
 
 // Update calls mutate on a deep copy of the newest state and commits the result,
