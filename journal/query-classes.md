@@ -38,8 +38,26 @@ The guess that nodes need a limit on the scheduler's queue was wrong. Their limi
 
 Closed loops of 16 and 32 callers got 135 to 170 costly searches a second, and 242 on the starved nodes. Without the busy loops, offers of 1,500 and 5,000 gave 60% to 75% of the closed loop's rate.
 
+## Throttling only after a refusal
+
+The limits of the large class first applied always, as in the table above. That was wrong, because the request's shape does not show its cost:
+healthy clusters refused cheap queries ([R991](bugs/R991-cheap-large-queries-are-refused.md), [R990](bugs/R990-exact-partial-searches-are-refused-in-an-outage.md)).
+
+Six nodes with 60,000 records shared three cores of the same machine, which was busy. One client, the new one in all rows, offered 1,000 costly and 300 cheap searches a second for 14 s.
+
+| the large class's limits apply | costly served a second | cheap ones refused, of 4,200 | their p50, ms | R991 and R990 |
+|---|---|---|---|---|
+| No classes (75ba8be5), one run | 88 | over 80 | 457 | absent |
+| Always (30deb57d) | 118, 125, 151, 152 | 0 | 98 to 246 | present |
+| Never, but it has its own limiter and shedder | 76, 77 | 61, 6 | 367, 372 | not run |
+| **For 5 s after saturated replicas refuse a large query** | 101, 106, 110, 111 | 2 to about 5 | 229 to 351 | fixed |
+
+Separate limiters alone gained little, because the costly searches then fill the replicas' scan queues, which all classes share.
+The throttle's own refusals do not extend it. Otherwise cheap queries could sustain it after the overload had ended.
+
 ## Left
 
+- Part of R840 remains: a lasting overload saturates the replicas again each time that the throttle ends. While it lasts, it limits the cheap queries of the large class too.
 - A plain query that is costly by its filter is in the class of the cheap ones. No overload of those was measured, nor one of facets on node processes.
 - Only the Go client sheds. With that of 75ba8be5, the starved nodes still served 73 a second.
 - A closed loop with `DisableRetries` that never pauses counts many local refusals while the client sheds.

@@ -18,6 +18,9 @@ const (
 	fanOutTimeout     = time.Second
 	// Batched calls cost less, and a coordinator makes them only during its turn.
 	batchedCallsPerCall = 8
+	// throttleDuration is how long the two limits below apply after saturated replicas have refused a large query.
+	// The refusals that those limits cause do not extend it, so cheap queries cannot sustain them.
+	throttleDuration = 5 * time.Second
 	// largeQueriesPerProcessor keep the slots for long scans of three replicas busy.
 	largeQueriesPerProcessor = 2
 	// The large queries of a limiter may hold 1/largeWaiterDivisor of the request memory while they wait.
@@ -35,6 +38,8 @@ type fanOutLimiter struct {
 	shedder   *admission.Shedder
 	// largeQueryCount includes those that wait.
 	largeQueryCount atomic.Int64
+	// throttleEnd is nil until saturated replicas have refused a large query.
+	throttleEnd atomic.Pointer[time.Time]
 }
 
 // fanOutLimiters keeps queries that wait for a builder from delaying the others.
@@ -64,10 +69,17 @@ func (s *session) getFanOutLimiter(isStrong bool) *fanOutLimiter {
 	return s.coordinator.fanOut[s.class].bounded
 }
 
-// computeFanOutWeight returns the part of limiter that the request takes to ask nodeCount nodes. The large queries
+// isThrottled reports whether l is for large queries, and they have lately been refused by saturated replicas.
+// Otherwise they have the limits of plain queries, because their class alone does not show that they are costly.
+func (l *fanOutLimiter) isThrottled() bool {
+	end := l.throttleEnd.Load()
+	return end != nil && time.Now().Before(*end)
+}
+
+// computeFanOutWeight returns the part of limiter that the request takes to ask nodeCount nodes. The throttled queries
 // that run together fit half of the request memory, so none is refused for it after its scans.
 func (s *session) computeFanOutWeight(limiter *fanOutLimiter, nodeCount int) int64 {
-	if s.class == admission.LargeQueries {
+	if limiter.isThrottled() {
 		size := int64(roundCopies * min(s.resultCount*typicalRecordBytes, s.getRoundBytes()))
 		return max(callsPerProcessor/largeQueriesPerProcessor, limiter.limit*size/max(s.memory.budget.Limit()/2, 1))
 	}
@@ -87,7 +99,7 @@ func (l *fanOutLimiter) admitQuery(size, budgetBytes int64) (release func(), _ e
 		return func() {}, nil
 	}
 	release = func() { l.largeQueryCount.Add(-1) }
-	if count := l.largeQueryCount.Add(1); count > 1 && count*size > budgetBytes/largeWaiterDivisor {
+	if count := l.largeQueryCount.Add(1); l.isThrottled() && count > 1 && count*size > budgetBytes/largeWaiterDivisor {
 		release()
 		return nil, apierror.NewOverloaded(fanOutTimeout/4,
 			"this node has %d exact searches or requests for over %d records in progress", count-1, admission.MaxPlainResultCount)
@@ -113,7 +125,7 @@ func (p *fanOutPermit) shrink(weight int64) {
 // if the query then waits long for a few shards.
 func (l *fanOutLimiter) run(ctx context.Context, weight int64, wait *shardWait, query func() error) error {
 	queue := &l.queue
-	if l.class == admission.LargeQueries {
+	if l.isThrottled() {
 		queue = new(admission.QueueLimit) // A few callers make a standing queue, so only admitQuery limits it.
 	}
 	switch _, err := queue.Acquire(ctx, l.available, weight, fanOutTimeout); {

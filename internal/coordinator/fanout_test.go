@@ -17,6 +17,16 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
+// refuseLargeQuery makes all replicas of one shard refuse one large query as saturated.
+func (f *fixture) refuseLargeQuery() {
+	f.refuseSecondShard(func(transport.NodeID) *apierror.Error {
+		return apierror.NewOverloaded(0, "%s have waited", peerpb.ScanQueueName)
+	})
+	_, err := f.Query(f.t.Context(), &lagboundv1.QueryRequest{Limit: new(uint32(1000))})
+	requireCode(f.t, apierror.Overloaded, err)
+	f.change(func(data *fakeData) { data.refuse = nil })
+}
+
 // R840.
 func TestOverloadOfLargeSearchesWastesNoScanAndSparesTheOthers(t *testing.T) {
 	t.Parallel()
@@ -24,6 +34,7 @@ func TestOverloadOfLargeSearchesWastesNoScanAndSparesTheOthers(t *testing.T) {
 		const callDelay, offeredCount = 20 * time.Millisecond, 3000
 		f := newFixture(t, 6)
 		f.loadListings(10)
+		f.refuseLargeQuery()
 		f.change(func(data *fakeData) { data.callDelay = callDelay })
 		embedding := []float32{1, 0, 0, 0}
 		var searches sync.WaitGroup
@@ -80,4 +91,47 @@ func TestRefusedLongScansShedOnlyTheirClass(t *testing.T) {
 			require.NoError(t, err)
 		}
 	})
+}
+
+// R991.
+func TestCheapLargeQueriesAreServedLikePlainOnes(t *testing.T) {
+	t.Parallel()
+	const callDelay = 20 * time.Millisecond
+	for name, load := range map[string]struct {
+		requestCount int
+		interval     time.Duration
+		// followsRefusal starts the load throttleDuration after a refusal.
+		followsRefusal bool
+	}{
+		"burst":                 {requestCount: 180},
+		"steady":                {requestCount: 1500, interval: 2 * time.Millisecond},
+		"burst after a refusal": {requestCount: 180, followsRefusal: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 3)
+				f.loadListings(10)
+				if load.followsRefusal {
+					f.refuseLargeQuery()
+					time.Sleep(throttleDuration)
+				}
+				f.change(func(data *fakeData) { data.callDelay = callDelay })
+				var requests sync.WaitGroup
+				for i := range load.requestCount {
+					requests.Go(func() {
+						var err error
+						if i%2 == 0 {
+							_, err = f.Search(t.Context(), &lagboundv1.SearchRequest{Embedding: []float32{1, 0, 0, 0}, Exact: true})
+						} else {
+							_, err = f.Query(t.Context(), &lagboundv1.QueryRequest{Limit: new(uint32(1000))})
+						}
+						assert.NoError(t, err)
+					})
+					time.Sleep(load.interval)
+				}
+				requests.Wait()
+			})
+		})
+	}
 }

@@ -177,3 +177,28 @@ func TestPartialRequestOmitsAShardWithoutAMajorityOnTime(t *testing.T) {
 		})
 	}
 }
+
+// R990.
+func TestLargePartialQueriesAreServedAtTheStartOfAnOutage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 6)
+		f.loadListings(10)
+		voters := f.router.GetTable().Shards[1].Voters
+		f.change(func(data *fakeData) {
+			for _, node := range voters {
+				data.paused[node] = true
+			}
+		})
+		var queries sync.WaitGroup
+		for range 40 {
+			queries.Go(func() {
+				_, err := f.Query(t.Context(), &lagboundv1.QueryRequest{Limit: new(uint32(1000)), AllowPartial: true})
+				assert.NoError(t, err)
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		queries.Wait()
+		time.Sleep(2 * outageTTL)
+	})
+}

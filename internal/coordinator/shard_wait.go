@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/routing"
 )
@@ -105,11 +104,11 @@ func (w *shardWait) MayRetry(failures []routing.Failure) bool {
 // RecordWait implements routing.Waiter.
 func (w *shardWait) RecordWait(callCount int) { w.shrinkPermit(callCount, false) }
 
-// shrinkPermit leaves a large query its permit until a call has failed, because all its calls take long.
+// shrinkPermit leaves a throttled query its permit until a call has failed, because all its calls take long.
 func (w *shardWait) shrinkPermit(callCount int, hasFailed bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.permit != nil && (hasFailed || w.permit.limiter.class != admission.LargeQueries) {
+	if w.permit != nil && (hasFailed || !w.permit.limiter.isThrottled()) {
 		w.permit.shrink(int64(callCount))
 	}
 }

@@ -47,6 +47,9 @@ func (l *fanOutLimiter) recordAdmission(failures []routing.Failure) {
 			l.class != admission.PlainQueries && strings.Contains(failure.Error.Message, peerpb.LongScanQueueName))
 	}) {
 		acceptedShare = 0
+		if l.class == admission.LargeQueries {
+			l.throttleEnd.Store(new(time.Now().Add(throttleDuration)))
+		}
 	}
 	l.shedder.Record(time.Now(), acceptedShare)
 }

@@ -6,6 +6,6 @@
 
 **Cause.** All queries shared one limit, queue and memory, and the Go client's retries and hedges took the rest.
 
-**Fix.** [Classes of queries, and shedding in the client](../query-classes.md).
+**Fix.** [Classes of queries, and shedding in the client](../query-classes.md). The fix of [R991](R991-cheap-large-queries-are-refused.md) gave up part of the gain.
 
 **Test.** `TestOverloadOfLargeSearchesWastesNoScanAndSparesTheOthers`, `TestRefusedLongScansShedOnlyTheirClass`, `TestQueriesOfAClassThatIsRefusedStayInTheClient` and `admission/shedder_test.go`.

@@ -752,7 +752,7 @@
 - [H981: after a restore, an unfinished change of the language passed a node that was down](H981-restored-language-change-passes-a-down-node.md)
 - [H982: on a disk that root had filled, the term statistics stopped all deletes](H982-term-statistics-stop-deletes.md)
 - [B853: on a starved node, a flood of refused calls accumulated outside every budget](B853-refused-calls-accumulate.md)
-- [R990: at the start of an outage, exact searches with `allow_partial` are refused (open)](R990-exact-partial-searches-are-refused-in-an-outage.md)
-- [R991: cheap queries are refused because they are exact, or have a limit over 256 (open)](R991-cheap-large-queries-are-refused.md)
+- [R990: at the start of an outage, exact searches with `allow_partial` are refused](R990-exact-partial-searches-are-refused-in-an-outage.md)
+- [R991: cheap queries are refused because they are exact, or have a limit over 256](R991-cheap-large-queries-are-refused.md)
 - [R1003: the onset of a congested link delays writes more than a stop (open)](R1003-congested-link-delays-writes.md)
 - [R1010: the limit on refreshes turned `INVALID_ARGUMENT` into `UNAVAILABLE`](R1010-refresh-limit-turns-invalid-into-unavailable.md)
