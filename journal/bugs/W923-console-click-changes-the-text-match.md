@@ -9,6 +9,8 @@ In a hybrid search whose target was the only record with all words, a click swit
 
 **Fix.** That request is now the page's own, without the checked values. It runs for `$text` and then for the text box, which is the cluster's order, and the page fixes the options of both.
 
-**What remains.** If a hybrid search corrects some words, a click can still make it correct further ones, because no option limits corrections to some words.
+That left a hybrid search that corrects some words: `black jakcet` with a seller of blank jackets also corrected `black`. No option limits corrections to some words, but none is needed.
+The cluster adds corrections only if nothing matches with the first ones, and then nothing matches without any either. So the console repeats such a page with `"typos": false`, which leaves the vector ranking.
+If `$text` has gained the corrections, the page is empty. The facets come from requests without their own checked values.
 
-**Test.** `TestClickKeepsTheMatchOfATextFilterAndOfAHybridSearch`, in Chromium.
+**Tests.** `TestClickKeepsTheMatchOfATextFilterAndOfAHybridSearch` and `TestClickAddsNoCorrectionToAHybridSearch`, in Chromium.

@@ -262,3 +262,37 @@ func TestFirstResultAndHealthAreOnScreenAfterASearch(t *testing.T) {
 			}))`), size)
 	}
 }
+
+func TestClickAddsNoCorrectionToAHybridSearch(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	// m0 is the target, so the blank jackets are the last in the vector ranking.
+	b.openListings(slices.Concat(repeatListing(1, "hat", "ann"), repeatListing(6, "hat", "bo"),
+		repeatListing(3, "black jacket", "ann"), repeatListing(2, "blank jacket", "bo"))...)
+	waitUntil(t, func(collect *assert.CollectT) {
+		b.searchText("jakcet")
+		require.Contains(collect, b.getText("#result-summary"), "5 found")
+	})
+	b.searchText("")
+	b.clickAndWait(`#facets input[data-key*="bo"]`)
+	b.evaluate(t, "document.getElementById('text').value = 'black jakcet'")
+	require.NotContains(t, b.runSearch("m0", ""), "blank")
+	require.Contains(t, b.getText("#result-summary"), "the first 5")
+	require.Equal(t, "sellerann3bo", b.getText("#facets"))
+	require.Contains(t, b.getText("#text-notes"), "jacket")
+	require.NotContains(t, b.getText("#text-notes"), "blank")
+	b.clickAndWait("#next-page")
+	require.Contains(t, b.getText("#result-summary"), "6 to 8 of 8")
+	require.Equal(t, "sellerann3bo", b.getText("#facets"))
+	require.NotContains(t, b.getText("#text-notes"), "blank")
+
+	// The filter's text restricts the vector ranking too.
+	b.evaluate(t, "document.getElementById('text').value = 'jacket'")
+	require.Contains(t, b.runSearch("m0", `{"$text": "black jakcet"}`), "No record matches")
+	require.Equal(t, "sellerann3bo", b.getText("#facets"))
+
+	b.evaluate(t, "document.getElementById('text').value = 'black jacket'")
+	b.runSearch("m0", `{"$text": "jakcet"}`)
+	require.Contains(t, b.getText("#result-summary"), "2 found")
+	require.NotContains(t, b.getText("#text-notes"), "blank")
+}

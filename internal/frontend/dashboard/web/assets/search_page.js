@@ -11,7 +11,7 @@ const MAX_RANKED_COUNT = 1000;
 // the checked values here, so that checking one only narrows the results, to the count beside it.
 async function fetchInterpretation({ typedQueries, selections, encodeUnchecked }) {
   if (selections.length === 0) return { queries: typedQueries };
-  const interpretation = { queries: {} };
+  const interpretation = { queries: {}, filterCorrections: {} };
   // The cluster resolves the filter's text first.
   for (const name of ["$text", "text"]) {
     const query = interpretation.queries[name] = typedQueries[name];
@@ -22,15 +22,17 @@ async function fetchInterpretation({ typedQueries, selections, encodeUnchecked }
     const isFallback = match === "any" && query.match !== "any";
     if (!isFallback) interpretation.queries[name] = { ...query, match, typos: Object.keys(corrections).length > 0 };
     if (!isFallback || interpretation.corrections) interpretation.corrections = corrections;
+    if (name === "$text") interpretation.filterCorrections = corrections;
   }
   return interpretation;
 }
 
-const countCorrections = (corrections = {}) => Object.values(corrections).flat().length;
+const listCorrections = (corrections = {}) =>
+  Object.entries(corrections).flatMap(([typed, words]) => words.map((word) => `${typed} ${word}`));
 
 // The cluster adds corrections only if nothing matches without them, and no option limits them to some words.
 const hasAddedCorrections = (page, { corrections }) =>
-  corrections !== undefined && countCorrections(page.corrections) > countCorrections(corrections);
+  corrections !== undefined && listCorrections(page.corrections).some((pair) => !listCorrections(corrections).includes(pair));
 
 // Returns page as it is without its added corrections. Only a facet with checked values then has matches.
 async function fetchEmptyPage(request, interpretation, page) {
@@ -46,13 +48,28 @@ async function fetchEmptyPage(request, interpretation, page) {
   return { ...page, records: [], count: 0, next_cursor: undefined, corrections, facets, estimated: isEstimated };
 }
 
-// position has the page's cursor, the number of records before it, the position of the previous page,
-// and the interpretation of the first page. The result has the response's members and those that follow from them.
+// Returns the page, and the text queries that its cursor belongs to.
+async function fetchInterpretedPage(request, interpretation, { cursor, queries = interpretation.queries }) {
+  const fetchResponse = async (sent) => parsePage(await callApi(request.path, request.encodePage(sent, cursor)));
+  let page = await fetchResponse(queries);
+  if (queries === interpretation.queries && !hasAddedCorrections(page, interpretation)) return { page, queries };
+  if (request.isHybrid && queries === interpretation.queries) {
+    // The words match no record, and so neither without any correction. That leaves the vector ranking.
+    queries = { ...queries, text: { ...queries.text, typos: false } };
+    page = await fetchResponse(queries);
+  }
+  const emptyPage = await fetchEmptyPage(request, interpretation, page);
+  if (!request.isHybrid || hasAddedCorrections(page, { corrections: interpretation.filterCorrections })) {
+    return { page: emptyPage, queries };
+  }
+  return { page: { ...emptyPage, records: page.records, next_cursor: page.next_cursor }, queries };
+}
+
+// position has the page's cursor with its text queries, the number of records before it, the position of the previous
+// page, and the interpretation of the first page. The result has the response's members and those that follow from them.
 export async function fetchPage(request, position) {
   const interpretation = position.interpretation ?? await fetchInterpretation(request);
-  const { queries } = interpretation;
-  let page = parsePage(await callApi(request.path, request.encodePage(queries, position.cursor)));
-  if (!request.isHybrid && hasAddedCorrections(page, interpretation)) page = await fetchEmptyPage(request, interpretation, page);
+  const { page, queries } = await fetchInterpretedPage(request, interpretation, position);
   const end = position.offset + page.records.length;
   const isExact = request.isCounted && !page.estimated;
   // Each full page of a search has a cursor, also the last.
@@ -61,7 +78,7 @@ export async function fetchPage(request, position) {
   return {
     ...page,
     offset: position.offset,
-    next: hasNext && { cursor: page.next_cursor, offset: end, previous: position, interpretation },
+    next: hasNext && { cursor: page.next_cursor, queries, offset: end, previous: position, interpretation },
     isCut: request.isRanked && end >= MAX_RANKED_COUNT && !(isExact && page.count <= end),
   };
 }
