@@ -22,6 +22,7 @@ For the records that lack the word, the score gives the vector rank, which was c
 | searches whose repeats differ, in two runs | not measured | 4 and 5 of 60 |
 
 So neither release is wrong. The repeats differed from the 301st record on, by at most 0.00012 in a score, probably because the candidates that a scan evaluates depend on the order of the nodes' responses.
-In one search that changed which records came last. The guide now states this.
+In one search that changed which records came last.
 
 Numbering only the hits of each ranking would make the pages repeatable. It was not tried, because it would drop the evaluated records that stand for edits.
+The [fix of W1040](bugs/W1040-grouped-hybrid-pages-differ.md) keeps those, and makes the pages repeatable.

@@ -149,27 +149,50 @@ func (t *fusionTable) fuseRankings() (fused []*fusedRecord) {
 	for _, known := range t.records {
 		known.score, known.isRanked, known.isSelected = 0, [rankingCount]bool{}, false
 	}
-	members := make([]*fusedRecord, 0, len(t.records))
+	var tails [rankingCount][]*fusedRecord
 	for i := range t.rankings {
-		members = members[:0]
-		for key, known := range t.records {
-			if known.matches[i] && t.rankings[i].includes(key, known.distances[i]) {
-				members = append(members, known)
-			}
-		}
-		slices.SortFunc(members, func(a, b *fusedRecord) int { return compareFused(a.distances[i], b.distances[i], a, b) })
-		if !t.isContinued {
-			members = members[:min(len(members), t.depth)]
-		}
-		for index, member := range members {
-			if member.score == 0 {
-				fused = append(fused, member)
-			}
-			member.isRanked[i], member.score = true, member.score+1/float64(fusionConstant+index+1)
+		members := t.sortMembers(i)
+		length := min(len(members), t.depth)
+		fused, tails[i] = addRanks(fused, i, members[:length], 1), members[length:]
+	}
+	if sortByScore(fused); !t.isContinued {
+		return fused
+	}
+	// Beyond the depth, a ranking has only what its continued scan selects. The table also has records that the scans
+	// have read by chance, which differ between equal requests.
+	rest := t.search.SkipRecords(iterateGroups(selectRecords(fused, t.search)))
+	for i, tail := range tails {
+		fused = addRanks(fused, i, selectRecords(tail, rest), t.depth+1)
+	}
+	sortByScore(fused)
+	return fused
+}
+
+// sortMembers returns the records of the ranking with the index i, best first.
+func (t *fusionTable) sortMembers(i int) []*fusedRecord {
+	members := make([]*fusedRecord, 0, len(t.records))
+	for key, known := range t.records {
+		if known.matches[i] && t.rankings[i].includes(key, known.distances[i]) {
+			members = append(members, known)
 		}
 	}
-	slices.SortFunc(fused, func(a, b *fusedRecord) int { return compareFused(b.score, a.score, a, b) })
+	slices.SortFunc(members, func(a, b *fusedRecord) int { return compareFused(a.distances[i], b.distances[i], a, b) })
+	return members
+}
+
+// addRanks numbers members from firstRank in the ranking with the index i, and appends those that fused lacks.
+func addRanks(fused []*fusedRecord, i int, members []*fusedRecord, firstRank int) []*fusedRecord {
+	for index, member := range members {
+		if member.score == 0 {
+			fused = append(fused, member)
+		}
+		member.isRanked[i], member.score = true, member.score+1/float64(fusionConstant+firstRank+index)
+	}
 	return fused
+}
+
+func sortByScore(fused []*fusedRecord) {
+	slices.SortFunc(fused, func(a, b *fusedRecord) int { return compareFused(b.score, a.score, a, b) })
 }
 
 // compareFused compares first with second, and then the key of a with that of b.
@@ -180,14 +203,23 @@ func compareFused(first, second float64, a, b *fusedRecord) int {
 	return a.key.Compare(b.key)
 }
 
-// selectPage returns the first records that neither an earlier page nor the limit of their group excludes.
-func (t *fusionTable) selectPage() (selected []*fusedRecord) {
-	search, groupCounts := t.search, map[record.Group]int{}
-	for _, candidate := range t.fuseRankings() {
+// selectPage returns the page of the search, and marks its records.
+func (t *fusionTable) selectPage() []*fusedRecord {
+	selected := selectRecords(t.fuseRankings(), t.search)
+	for _, known := range selected {
+		known.isSelected = true
+	}
+	return selected
+}
+
+// selectRecords returns the first search.K candidates that neither an earlier page nor the limit of their group excludes.
+func selectRecords(candidates []*fusedRecord, search *request.Search) (selected []*fusedRecord) {
+	groupCounts := map[record.Group]int{}
+	for _, candidate := range candidates {
 		group := candidate.group
 		isGroupFull := group != record.NoGroup && search.Cursor.GetGroupCount(group)+groupCounts[group] >= search.Grouping.Limit
 		if len(selected) < search.K && !isGroupFull && !search.Cursor.Excludes(candidate.key, group) {
-			selected, candidate.isSelected = append(selected, candidate), true
+			selected = append(selected, candidate)
 			groupCounts[group]++
 		}
 	}

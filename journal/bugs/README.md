@@ -684,6 +684,7 @@
 - [W803: a text query ignored its terms after the 32nd (EXC-73)](W803-terms-after-the-32nd-are-ignored.md)
 - [L804: the retry of an administrative request applied again after 256 others](L804-administrative-retry-outlasts-the-history.md)
 - [W805: after a correction, the console's facet counts did not predict a click](W805-console-counts-after-a-correction.md)
+- [W1040: equal hybrid searches with `group_by` differed beyond rank 1,600](W1040-grouped-hybrid-pages-differ.md)
 - [W806: a hybrid search missed a record that was edited twice among many edits](W806-hybrid-search-ignores-a-gap-in-the-edits.md)
 - [W807: a page that `max_distance` shortened still lacked a record within that distance](W807-short-page-misses-the-edge-of-a-cell.md)
 - [W808: with 4-bit codes, a search beside a group of near-duplicates missed the original](W808-search-beside-a-group-misses-its-original.md)

@@ -2,6 +2,7 @@ package features_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -132,4 +133,39 @@ func checkExamplePages(c *searchCluster) {
 	body["cursor"] = c.search(body).NextCursor
 	c.writeOperations(object{"op": "delete", "id": "n0"})
 	require.Equal(c.t, []string{"n6", "n7", "n8", "n9", "n10"}, c.search(body).listIDs())
+}
+
+func TestHybridRanksBeyondTheDepthCountOnlyTheContinuedScans(t *testing.T) {
+	t.Parallel()
+	const depth, sellerCount, pageSize = 1600, 60, 25
+	c, random := startSearchCluster(t, 3, 1), rand.New(rand.NewPCG(1, 1))
+	var operations []object
+	// One seller has the best 2,000 records of both rankings.
+	for i := range 2000 {
+		operations = append(operations, newPut(fmt.Sprint("d", i), object{"title": "lens", "seller": "dominant"}, float64(i)/100, 0))
+	}
+	for i := range 20 * sellerCount {
+		fields := object{"description": "lens" + strings.Repeat(" x", random.IntN(200)), "seller": fmt.Sprint("s", i%sellerCount)}
+		operations = append(operations, newPut(fmt.Sprint("o", i), fields, 100+100*random.Float64(), 0))
+	}
+	c.writeOperations(operations...)
+	c.waitForStatistics("loaded")
+
+	groupBy, scores := object{"field": "seller"}, map[string]float64{}
+	for _, body := range []object{{"text": "lens"}, {"embedding": []int{0, 0}, "exact": true}} {
+		body["k"], body["group_by"] = pageSize, groupBy
+		for i, id := range c.search(body).listIDs()[1:] {
+			scores[id] += 1 / float64(61+depth+i)
+		}
+	}
+	body := object{"text": "lens", "embedding": []int{0, 0}, "exact": true, "k": pageSize, "group_by": groupBy}
+	expected := c.collectPages("/v1/search", body, nil).Records
+	for _, found := range expected[1:pageSize] {
+		require.InDelta(t, scores[found.ID], found.Score, 1e-12, found.ID)
+	}
+	require.Len(t, expected, sellerCount+1)
+	require.Equal(t, expected, limitGroups(expected, 1))
+	for range 3 {
+		require.Equal(t, expected, c.collectPages("/v1/search", body, nil).Records)
+	}
 }
