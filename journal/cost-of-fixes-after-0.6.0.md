@@ -32,7 +32,7 @@ Both builds measured the same number of codes, within 1%, and the index had the 
 
 | fix | cost |
 |---|---|
-| [Word terms](words-in-the-text-index.md) | An English text index is 26% to 29% larger, and a fully inflected one 2.2 times as large. SciFact's nDCG@10 with `auto` fell from 0.6966 to 0.6954, because one query's `4` now matches an element of `3,4,5`. It is unchanged on WANDS, and otherwise on SciFact. |
+| [Word terms](words-in-the-text-index.md) | An English text index is 26% to 29% larger, and a fully inflected one 2.2 times as large. nDCG@10 is unchanged on WANDS and SciFact, since the fix of [W1041](bugs/W1041-list-elements-score-as-whole-words.md). |
 | [The text index's size in any order](text-index-size.md) | Text counts about a tenth more against the capacity. After the drop of a text field, counts with a text are unavailable until its removal. |
 | [Reads beside edits](reads-beside-edits.md) | A hybrid search on long texts takes about 1.6 times the CPU time. A page that `max_distance` shortens takes 2 to 7 times the index's. |
 | [Unattended changes of identity](unattended-identity-changes.md) | After a reboot of all voters, a small cluster with a dead, replaced member waits for `resume`. |

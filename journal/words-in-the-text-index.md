@@ -47,6 +47,7 @@ The statistics of one with a language no longer read 50,000 records.
 The one difference is SciFact's query 636, about `Ptdlns(3,4)P 2`, whose judged abstract moves from the first rank to the second.
 The cause is the fix of [W302](bugs/W302-comma-separated-sizes-form-one-term.md) working as intended. The query has the term `4`, which another abstract has only inside `3,4,5-trisphosphate`.
 That abstract now matches it, and leads by 0.3% of the score. We did not tune the weight of list elements to one query.
+The fix of [W1041](bugs/W1041-list-elements-score-as-whole-words.md) later removed the difference.
 
 ## Accents and stems
 

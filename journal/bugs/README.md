@@ -611,6 +611,7 @@
 - [U13: a typo of a rare word form found nothing](U13-typo-misses-rare-word-form.md)
 - [U15: import guessed at lists with two readings](U15-ambiguous-lists.md)
 - [U3: a crash during a snapshot's install lost the history of terms](U3-history-lost-during-install.md)
+- [W1041: each number of a list scored as a whole word](W1041-list-elements-score-as-whole-words.md)
 - [W302: a list of sizes was one term](W302-comma-separated-sizes-form-one-term.md)
 - [W303: after `l'` and one letter, suggestions were words that no record has](W303-suggestion-inserts-apostrophe.md)
 - [W305: suggestions omitted a word whose stem is frequent](W305-suggestions-omit-word-with-frequent-stem.md)

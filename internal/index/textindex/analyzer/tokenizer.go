@@ -33,6 +33,8 @@ type Token struct {
 	// Word is folded, and Term is also stemmed. Each has 1 to MaxTermBytes bytes of valid UTF-8.
 	Word, Term []byte
 	Kind       TokenKind
+	// ListLength is the number of elements in the list of a ListElement or a DottedElement, and otherwise 0.
+	ListLength int
 }
 
 // Tokenizer holds the buffers for analyzing one text at a time. It is not safe for concurrent use.
@@ -290,5 +292,9 @@ func (t *Tokenizer) visitToken(word []byte, kind TokenKind) {
 		}
 		word = word[:end]
 	}
-	t.visit(Token{Word: word, Term: t.analyzer.StemWordInto(word, t.stem[:]), Kind: kind})
+	token := Token{Word: word, Term: t.analyzer.StemWordInto(word, t.stem[:]), Kind: kind}
+	if kind == ListElement || kind == DottedElement {
+		token.ListLength = len(t.listSeparators) + 1
+	}
+	t.visit(token)
 }

@@ -26,6 +26,10 @@ type batchTerm struct {
 	postingEnd uint32
 }
 
+// listElement is a token with an analyzer.Token.ListLength. A list counts as one term toward the length of its field,
+// so its elements share one occurrence.
+type listElement struct{ frequencyIndex, listLength uint32 }
+
 // Batch analyzes documents into postings, and numbers their distinct terms from 0. The index builds a segment from
 // it, and a coordinator scores a record with it. It is not safe for concurrent use.
 type Batch struct {
@@ -53,9 +57,10 @@ type Batch struct {
 	// The remaining fields describe the last document. Its postings begin at documentStart.
 	documentStart int
 	frequencies   []uint64
-	// occurrences has an index of frequencies for each token of the current field.
-	occurrences []uint32
-	fieldLength int
+	// occurrences has an index of frequencies for each token of the current field, other than its listElements.
+	occurrences  []uint32
+	listElements []listElement
+	fieldLength  int
 	// completions has an index of frequencies for each token that begins with prefix.
 	completions []uint32
 	// inflections has the tokens that differ from their terms, if hasWordTerms. stemStates is indexed like frequencies.
@@ -100,11 +105,14 @@ func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 		b.words = new(wordCache)
 	}
 	for i, text := range texts {
-		b.occurrences, b.fieldLength = b.occurrences[:0], 0
+		b.occurrences, b.listElements, b.fieldLength = b.occurrences[:0], b.listElements[:0], 0
 		b.tokenizer.VisitTokens(text, b.visitToken)
 		unitFrequency := b.fields[i].computeUnitFrequency(b.fieldLength + b.tokenizer.GetSkippedCount())
 		for _, index := range b.occurrences {
 			b.frequencies[index] += unitFrequency
+		}
+		for _, element := range b.listElements {
+			b.frequencies[element.frequencyIndex] += unitFrequency / uint64(element.listLength)
 		}
 	}
 	for i, frequency := range b.frequencies {
@@ -148,7 +156,12 @@ func (b *Batch) addToken(token analyzer.Token) {
 		term.postingEnd = uint32(len(b.postings))
 	}
 	stemIndex := term.postingEnd - 1 - uint32(b.documentStart)
-	if b.occurrences = append(b.occurrences, stemIndex); b.hasWordTerms {
+	if token.ListLength == 0 {
+		b.occurrences = append(b.occurrences, stemIndex)
+	} else {
+		b.listElements = append(b.listElements, listElement{stemIndex, uint32(token.ListLength)})
+	}
+	if b.hasWordTerms {
 		b.recordWord(token.Word, b.termBytes[term.start:term.end], stemIndex)
 	}
 	if len(b.prefix) > 0 {

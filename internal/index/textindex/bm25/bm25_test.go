@@ -96,3 +96,17 @@ func TestTermWeightsArePositiveAndBounded(t *testing.T) {
 	assert.Equal(t, 12, ComputeTermWeight(0, 0))
 	assert.Equal(t, MaxTermWeight, ComputeTermWeight(0, math.MaxInt))
 }
+
+func TestElementsOfAListShareOneOccurrence(t *testing.T) {
+	textAnalyzer, err := analyzer.New("none@2")
+	require.NoError(t, err)
+	field, err := NewField(1, 2)
+	require.NoError(t, err)
+	batch := NewBatch(textAnalyzer, []Field{field})
+	for text, expectedImpact := range map[string]uint8{
+		"sandals 39": 116, "sandals 38,39,40": 55, "sandals 38.39.40.41": 44, "sandals 39,39,39": 116, "39 38,39,40": 134,
+	} {
+		batch.AddDocument([][]byte{[]byte(text)})
+		assert.Equal(t, expectedImpact, batch.GetImpact("39"), text)
+	}
+}
