@@ -238,10 +238,17 @@ func TestRemediesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 	}
 }
 
-// H700
+// H700 and H1020
 func TestPurgeFreesSpaceAfterRootHasUsedAPartOfItsShare(t *testing.T) {
 	t.Parallel()
-	for name, isStopped := range map[string]bool{"running node": false, "stopped node": true} {
+	for name, test := range map[string]struct {
+		isStopped    bool
+		deficitBytes int
+	}{
+		"running node":                      {false, 4 << 20},
+		"stopped node":                      {true, 4 << 20},
+		"deficit above half of the reserve": {false, 18 << 20},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, random := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes), rand.New(rand.NewPCG(45, 700))
@@ -250,16 +257,15 @@ func TestPurgeFreesSpaceAfterRootHasUsedAPartOfItsShare(t *testing.T) {
 			}
 			c.waitUntil("the reserve is complete", func() bool {
 				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
-				return len(files) >= 60
+				return len(files) >= 120 // They have 256 KiB each.
 			})
-			if isStopped {
+			if test.isStopped {
 				c.Kill()
 			}
-			const deficitBytes = 4 << 20
 			output, err := exec.Command("sh", "-ec", fmt.Sprintf(`fallocate -l $(($(stat -f -c '%%a * %%S' "$0") + %d)) "$0/other/file"`,
-				deficitBytes), c.mountPoint).CombinedOutput()
+				test.deficitBytes), c.mountPoint).CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			if isStopped {
+			if test.isStopped {
 				c.restartNode()
 			}
 			c.waitUntil("creates are refused", func() bool { return !c.tryPuts("short texts", 1, random) })

@@ -89,7 +89,7 @@ type Budget struct {
 	usedBytes    atomic.Int64
 	writtenBytes atomic.Int64
 	// These are the last arguments of their setters.
-	checkpointBytes, compactionBytes atomic.Int64
+	checkpointBytes, compactionBytes, garbageBytes, firstCopyBytes atomic.Int64
 	// waiterCount is the number of file operations that wait for space.
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]

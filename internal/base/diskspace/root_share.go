@@ -22,8 +22,27 @@ func (h *deficitHistory) isStable(deficitBytes, toleranceBytes int64) bool {
 	return true
 }
 
+// SetGarbageBytes reports that the store's cleaner could free garbageBytes, if it had copyBytes for its first segment.
+func (b *Budget) SetGarbageBytes(garbageBytes, copyBytes int64) {
+	b.garbageBytes.Store(garbageBytes)
+	b.firstCopyBytes.Store(copyBytes)
+}
+
+// canRecoverWith reports whether a reserve of heldBytes, and the garbage that the cleaner can free with it, leave
+// space for Raft entries. A node that still accepts entries also requires a quarter of the reserve for them.
+func (b *Budget) canRecoverWith(heldBytes int64, current usage) bool {
+	target, availableBytes := b.getReserveTarget(current), heldBytes-current.maintenanceBytes
+	if availableBytes < target/criticalDivisor {
+		return false
+	}
+	if availableBytes > b.firstCopyBytes.Load() {
+		availableBytes += b.garbageBytes.Load()
+	}
+	return availableBytes >= target*3/4 || b.IsExhausted() && availableBytes >= target/2
+}
+
 // refillRootShare releases the reserve files that root's share lacks, so that freed space becomes available again. It
-// does nothing while root is still taking blocks, or if the node would then have to refuse Raft entries.
+// does nothing while root is still taking blocks, or unless canRecoverWith is true for the remaining files.
 func (b *Budget) refillRootShare() {
 	if !b.losesFreedSpace() {
 		b.deficits = deficitHistory{}
@@ -36,7 +55,7 @@ func (b *Budget) refillRootShare() {
 		return
 	}
 	remainingBytes := b.reserve.heldBytes.Load() - deficitBytes
-	if deficitBytes > 0 && remainingBytes-current.maintenanceBytes < b.getReserveTarget(current)/2 {
+	if deficitBytes > 0 && !b.canRecoverWith(remainingBytes, current) {
 		return
 	}
 	for b.reserve.heldBytes.Load() > remainingBytes {

@@ -20,16 +20,24 @@ func (r rootShareFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	}, nil
 }
 
-// H700
-func TestReserveRefillsOnlyASmallAndStableDeficitOfRoot(t *testing.T) {
+// H700 and H1020
+func TestReserveRefillsOnlyAStableDeficitFromWhichTheNodeRecovers(t *testing.T) {
 	for name, test := range map[string]struct {
 		deficitBytes, growthBytes int64
+		garbageBytes, copyBytes   int64
+		isWriteWaiting            bool
 		isRefilled                bool
 	}{
-		"small":                {4 * mebibyte, 0, true},
-		"small, with a log":    {4 * mebibyte, blockBytes, true},
-		"growing":              {mebibyte, mebibyte / 2, false},
-		"above half a reserve": {minReserveBytes/2 + mebibyte, 0, false},
+		"small":                  {deficitBytes: 4 * mebibyte, isRefilled: true},
+		"small, with a log":      {deficitBytes: 3 * mebibyte, growthBytes: blockBytes, isRefilled: true},
+		"growing":                {deficitBytes: mebibyte, growthBytes: mebibyte / 2, garbageBytes: testDiskBytes},
+		"no space for deletes":   {deficitBytes: 7 * mebibyte},
+		"waiting write":          {deficitBytes: 7 * mebibyte, isWriteWaiting: true, isRefilled: true},
+		"above half a reserve":   {deficitBytes: 9 * mebibyte, isWriteWaiting: true},
+		"covered by garbage":     {deficitBytes: 13 * mebibyte, garbageBytes: 9 * mebibyte, copyBytes: mebibyte, isRefilled: true},
+		"too little garbage":     {deficitBytes: 13 * mebibyte, garbageBytes: 8 * mebibyte, copyBytes: mebibyte},
+		"no space for the copy":  {deficitBytes: 13 * mebibyte, garbageBytes: testDiskBytes, copyBytes: 4 * mebibyte},
+		"no space for a restart": {deficitBytes: 15 * mebibyte, garbageBytes: testDiskBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := rootShareFS{&limitedFS{FS: vfs.NewMem()}}
@@ -38,12 +46,17 @@ func TestReserveRefillsOnlyASmallAndStableDeficitOfRoot(t *testing.T) {
 			budget.isRoot = false
 			require.NoError(t, budget.adjustReserve(0))
 			disk.freeBytes.Store(-test.deficitBytes)
+			budget.SetGarbageBytes(test.garbageBytes, test.copyBytes)
+			if test.isWriteWaiting {
+				budget.waiterCount.Store(1)
+			}
 			for range 10 {
 				disk.freeBytes.Add(-test.growthBytes)
 				require.NoError(t, budget.adjustReserve(0))
 			}
+			budget.waiterCount.Store(0)
 			require.Equal(t, test.isRefilled, budget.GetSpareBytes(Maintenance) > 0)
-			require.False(t, budget.IsExhausted())
+			require.Equal(t, test.isRefilled && test.deficitBytes > minReserveBytes/2, budget.IsExhausted())
 			expectedBytes := int64(minReserveBytes)
 			if test.isRefilled {
 				expectedBytes -= test.deficitBytes

@@ -234,7 +234,7 @@ func TestLiveBytesCountThePackedSize(t *testing.T) {
 	defer opened.Close()
 	for range 3 {
 		commitRecord(t, opened, 1, bytes.Repeat([]byte{0x3f}, testBlobBytes))
-		_, blobs := opened.measurePools()
+		_, blobs := opened.measurePools(opened.measureCleanerSpace(), opened.maintenance.replayStart)
 		require.InDelta(t, testBlobBytes*7/8, blobs.liveBytes, 20)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -46,8 +47,9 @@ type segmentPool struct {
 	// sparsest and smallSegments hold only segments for whose copy the disk has space.
 	sparsest datalog.Segment
 	// lowestRatio is the copy's share of the copy and the garbage of sparsest, or 1 without one.
-	lowestRatio   float64
-	smallSegments []datalog.Segment
+	lowestRatio       float64
+	sparsestCopyBytes float64
+	smallSegments     []datalog.Segment
 }
 
 // addCleanable counts the garbage of a segment, and makes it a candidate if hasSpace.
@@ -56,7 +58,7 @@ func (p *segmentPool) addCleanable(segment datalog.Segment, usage *segmentUsage,
 	p.garbageBytes += garbageBytes
 	copyBytes := usage.estimateCopyBytes()
 	if ratio := copyBytes / max(copyBytes+garbageBytes, 1); ratio < p.lowestRatio && hasSpace {
-		p.sparsest, p.lowestRatio = segment, ratio
+		p.sparsest, p.lowestRatio, p.sparsestCopyBytes = segment, ratio, copyBytes
 	}
 }
 
@@ -72,23 +74,23 @@ func (p *segmentPool) isBehind(segmentBytes uint64) bool {
 	return p.garbageBytes > (p.garbageRatio+behindFactor*p.baseRatio)*p.copyBytes+float64(behindSegmentCount*segmentBytes)
 }
 
-// isCleanableLocked excludes the segments that recovery replays, or that hold staged records or uncommitted blobs.
-// It requires writer.mutex.
-func (s *Store) isCleanableLocked(segment datalog.Segment) bool {
+// isCleanableLocked excludes the segments that recovery replays from replayStart, or that hold staged records or
+// uncommitted blobs. It requires writer.mutex.
+func (s *Store) isCleanableLocked(segment datalog.Segment, replayStart datalog.Position) bool {
 	for _, start := range s.writer.stagingStarts {
 		if !segment.WrittenAt.IsBefore(start) {
 			return false
 		}
 	}
-	isReplayed := segment.Stream == datalog.MainStream && segment.Number >= s.maintenance.replayStart.Segment
+	isReplayed := segment.Stream == datalog.MainStream && segment.Number >= replayStart.Segment
 	return !isReplayed && !segment.IsOpen && !segment.IsRetired() &&
 		!s.blobWriter.hasUncommitted(datalog.GetSlot(segment.Number))
 }
 
-func (s *Store) measurePools() (main, blobs *segmentPool) {
+func (s *Store) measurePools(space cleanerSpace, replayStart datalog.Position) (main, blobs *segmentPool) {
 	main = &segmentPool{garbageRatio: mainGarbageRatio, baseRatio: mainGarbageRatio, lowestRatio: 1}
 	blobs = &segmentPool{baseRatio: blobGarbageRatio, lowestRatio: 1}
-	sources, space := s.listRetainedSources(), s.measureCleanerSpace()
+	sources := s.listRetainedSources()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	retained := s.listChangeSlotsLocked()
@@ -100,7 +102,7 @@ func (s *Store) measurePools() (main, blobs *segmentPool) {
 		usage := cmp.Or(s.writer.usage[slot], &segmentUsage{})
 		pool.liveBytes += float64(usage.getLiveBytes())
 		pool.copyBytes += usage.estimateCopyBytes()
-		if retained[slot] != nil || !s.isCleanableLocked(segment) || slices.Contains(sources, segment.SourceNumber) {
+		if retained[slot] != nil || !s.isCleanableLocked(segment, replayStart) || slices.Contains(sources, segment.SourceNumber) {
 			continue
 		}
 		hasSpace := space.allowsCopy(segment, usage.estimateCopyBytes())
@@ -120,7 +122,7 @@ func computeBlobGarbageRatio(bytesPerRecord float64) float64 {
 
 // selectSegment returns the next segment to clean, and whether the reason is a shortage of disk space.
 func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bool) {
-	main, blobs := s.measurePools()
+	main, blobs := s.measurePools(s.measureCleanerSpace(), s.maintenance.replayStart)
 	if main.isBehind(s.log.GetSegmentBytes()) || blobs.isBehind(s.log.GetSegmentBytes()) {
 		s.maintenance.behindSince.CompareAndSwap(nil, new(time.Now()))
 	} else {
@@ -135,6 +137,34 @@ func (s *Store) selectSegment() (selected datalog.Segment, exists, isShortage bo
 		return selected, exists, exists && s.isDiskFull()
 	}
 	return pool.sparsest, true, true
+}
+
+// reportGarbage calls Config.SetGarbageBytes.
+func (s *Store) reportGarbage() {
+	if s.config.SetGarbageBytes != nil {
+		s.config.SetGarbageBytes(s.estimateGarbage())
+	}
+}
+
+// estimateGarbage returns what a cleaner that has no disk space would free with it, after the checkpoint that is due.
+func (s *Store) estimateGarbage() (garbageBytes, firstCopyBytes int64) {
+	if s.config.GetAvailableBytes() > 0 {
+		return 0, 0
+	}
+	replayStart := s.maintenance.replayStart
+	if s.isCheckpointDue() {
+		replayStart = s.log.GetEnd()
+	}
+	main, blobs := s.measurePools(cleanerSpace{availableBytes: math.MaxInt64}, replayStart)
+	first := selectPool(true, main, blobs)
+	if first == nil {
+		return 0, 0
+	}
+	for _, pool := range []*segmentPool{main, blobs} {
+		garbageBytes += int64(max(pool.garbageBytes-shortageGarbageRatio*pool.copyBytes, 0))
+	}
+	// The factor exceeds that of allowsCopy, because only the copy measures the items that move with the blobs.
+	return garbageBytes, int64(2 * first.sparsestCopyBytes)
 }
 
 // selectSmallSegment returns the smallest segment of a pool that has too many small ones.

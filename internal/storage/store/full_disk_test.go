@@ -317,3 +317,58 @@ func TestSegmentsGrowWithTheDisk(t *testing.T) {
 		require.Len(t, opened.log.ListSegments(), 1)
 	})
 }
+
+// H1020
+func TestReportedGarbageIsWhatTheCleanerFrees(t *testing.T) {
+	for name, recordBytes := range map[string]struct{ fields, blob int }{"items": {8000, 0}, "blobs": {100, 8000}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk, config := newSmallDisk(t)
+				var availableBytes, garbageBytes, copyBytes atomic.Int64
+				config.GetAvailableBytes, config.IsDiskFull = availableBytes.Load, func() bool { return true }
+				config.GetSurplusBytes = func() int64 { return 0 }
+				config.SetGarbageBytes = func(garbage, firstCopy int64) { garbageBytes.Store(garbage); copyBytes.Store(firstCopy) }
+				// As on a disk that root has filled, a checkpoint needs available space.
+				config.BulkFS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpCreate && availableBytes.Load() == 0 && strings.Contains(operation.Path, checkpointName) {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+				availableBytes.Store(smallDiskBytes)
+				opened, err := Open(config)
+				require.NoError(t, err)
+				defer opened.Close()
+				availableBytes.Store(0)
+				const recordCount = 500
+				for i := range uint64(recordCount) {
+					batch := opened.NewBatch()
+					batch.SetRecord(newKeyWithHash(i), &record.Record{Fields: make([]byte, recordBytes.fields)})
+					if recordBytes.blob > 0 {
+						batch.SetPart(newKeyWithHash(i), record.EmbeddingPart, make([]byte, recordBytes.blob))
+					}
+					require.NoError(t, batch.Commit())
+				}
+				time.Sleep(time.Minute)
+				require.Zero(t, garbageBytes.Load())
+
+				batch := opened.NewBatch()
+				for i := range uint64(recordCount) {
+					if i%4 > 0 {
+						batch.SetRecord(newKeyWithHash(i), nil)
+					}
+				}
+				require.NoError(t, batch.Commit())
+				time.Sleep(time.Minute)
+				reportedBytes, freeBytes := garbageBytes.Load(), disk.measureFreeBytes()
+				availableBytes.Store(copyBytes.Load())
+				time.Sleep(time.Minute)
+				require.Greater(t, disk.measureFreeBytes(), freeBytes, "the reported copy suffices for the first segment")
+				availableBytes.Store(smallDiskBytes)
+				time.Sleep(time.Minute)
+				require.InEpsilon(t, disk.measureFreeBytes()-freeBytes, reportedBytes, 0.15)
+				require.Zero(t, garbageBytes.Load())
+			})
+		})
+	}
+}

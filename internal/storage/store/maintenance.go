@@ -68,6 +68,7 @@ func (s *Store) runMaintenanceStep() (hasCleaned bool, err error) {
 	}
 	err = errors.Join(err, s.deleteDroppedResults())
 	s.reserveCheckpointSpace(0)
+	s.reportGarbage()
 	var cleanError error
 	segment, hasCleaned, isShortage := s.selectSegment()
 	s.maintenance.isShortage.Store(isShortage)

@@ -72,6 +72,9 @@ type Config struct {
 	SetCheckpointBytes func(int64)
 	// SetCompactionBytes is the same for the next compaction of saved results and delete markers.
 	SetCompactionBytes func(int64)
+	// SetGarbageBytes, which may be nil, is told what the cleaner could free if it had copyBytes for its first segment.
+	// Both are 0 while GetAvailableBytes is positive.
+	SetGarbageBytes func(garbageBytes, copyBytes int64)
 	// ListSourceFiles, which may be nil, returns the SourceLocation.FileNumber of each file that its writer still keeps.
 	ListSourceFiles func() ([]uint32, error)
 	Logger          *slog.Logger
