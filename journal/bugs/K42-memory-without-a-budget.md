@@ -31,3 +31,18 @@ With int64 fields, the peak went from 118 to 110 MiB. Each was run once. The sca
 **Still open.** The excess is not reserved anywhere. Taking it from the request memory would refuse the request that it serves, as in [R23](R23-legal-filter-is-refused.md).
 
 **Cost.** A walk computes its intervals twice, and a scan tests keyword conditions beyond the 16 bitmaps without one. Neither was timed.
+
+## A status that a slow reader holds
+
+**Symptom.** Clients sent `GET /v1/status` to an empty 128 MiB node with 1,024 shards, one after another for 9 s, and read only the status line. The sockets had 16 KiB of send buffer.
+320 of them raised the heap from 16 to 45 MB, which is all that the runtime has.
+
+**Cause.** The HTTP server estimated only records and write results, and took any other response for 0 bytes. Both servers also sent a status for which the request memory had no room.
+
+**Fix.** Every HTTP response is charged. A status or a list of routes above 16 KiB is charged once for all calls that share it, because a charge for each would refuse the many clients that wait for one collection.
+Those that find no room may take a further eighth of the request memory, so a node that is short of memory still answers. Beyond that they get `OVERLOADED`, and slow readers get the strict timeout.
+The same load then left 32 MB of heap, with 600 clients, in two runs.
+
+**Tests.** `TestUnreadStatusIsChargedOnce` and `TestUnreadStatusesAreBoundedAndLeaveRoomForOtherRequests` fail without the fix.
+
+**Cost.** While about 100 such readers held a status each, the status requests of other clients were refused too: 388 of those 600. Health checks succeeded.

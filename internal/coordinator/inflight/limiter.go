@@ -64,6 +64,7 @@ type Limiter struct {
 	// Secondary reads have a queue of their own.
 	secondaryWaiterCount atomic.Int32
 	lastShortage         atomic.Pointer[time.Time]
+	reports              reportSet
 
 	connections           *ConnectionSet
 	connectionBytes       int64
@@ -80,6 +81,7 @@ func NewLimiter(budget *memory.Budget, connections *ConnectionSet, connectionByt
 	}
 	limiter := &Limiter{budget: budget, connections: connections, connectionBytes: connectionBytes}
 	limiter.lastShortage.Store(&time.Time{})
+	limiter.reports.byIdentity = map[any]*heldReport{}
 	return limiter
 }
 
@@ -107,6 +109,8 @@ type Reservation struct {
 	chargedBytes, reservedBytes int64
 	// isSecondary is set by AdmitSecondaryRead, and isFanOut by ReserveFanOut.
 	isSecondary, isFanOut bool
+	// report is set by SwitchToReport.
+	report *heldReport
 }
 
 // Admit reserves the fixed cost of a request, or returns an Overloaded error.
@@ -196,6 +200,10 @@ func (r *Reservation) Release() {
 	if r.reservedBytes > 0 {
 		r.share.Release(r.reservedBytes)
 		r.reservedBytes = 0
+	}
+	if r.report != nil {
+		r.limiter.releaseReport(r.report)
+		r.report = nil
 	}
 }
 

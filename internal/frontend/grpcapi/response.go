@@ -35,7 +35,13 @@ type encodedResponse struct {
 
 func (c *call) encodeResponse(message proto.Message, guardsValues bool) (*encodedResponse, error) {
 	size := proto.Size(message)
-	if err := c.reservation.SwitchToResponse(int64(size)); err != nil {
+	var err error
+	if inflight.IsReport(message) {
+		err = c.reservation.SwitchToReport(c, int64(size)) // Each call has its own encoding.
+	} else {
+		err = c.reservation.SwitchToResponse(int64(size))
+	}
+	if err != nil {
 		return nil, err
 	}
 	response := &encodedResponse{BufferPool: mem.DefaultBufferPool(), call: c}
@@ -43,7 +49,6 @@ func (c *call) encodeResponse(message proto.Message, guardsValues bool) (*encode
 		response.BufferPool = mem.NopBufferPool{}
 	}
 	response.buffer = response.Get(max(size, minResponseBufferBytes))
-	var err error
 	if *response.buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*response.buffer)[:0],
 		message); err != nil {
 		return nil, fmt.Errorf("encode the response: %w", err)

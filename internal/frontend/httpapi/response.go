@@ -30,6 +30,8 @@ const (
 	fieldHeapBytes   = 160
 	elementHeapBytes = 16
 	resultHeapBytes  = 128
+	// reportItemHeapBytes is the size of a shard, a replica or a route in a report.
+	reportItemHeapBytes = 96
 )
 
 var statusCodes = map[apierror.Code]int{
@@ -51,12 +53,18 @@ func (e *exchange) writeResponse(response proto.Message) error {
 	if e.spillFile != nil && !e.spillFile.IsEmpty() {
 		size, load = size+spill.LoadBytes, e.spillFile.Load
 	}
-	if err := e.reservation.SwitchToResponse(size); err != nil {
+	var err error
+	if inflight.IsReport(response) {
+		err = e.reservation.SwitchToReport(response, size)
+	} else {
+		err = e.reservation.SwitchToResponse(size)
+	}
+	if err != nil {
 		return err
 	}
 	e.writer.Header().Set("Content-Type", jsonContentType)
 	transfer := e.limiter.StartTransfer(func(*inflight.Transfer) { e.setDeadline(0) })
-	err := jsonapi.WriteLoadedResponse(progressWriter{e.writer, transfer}, response, load)
+	err = jsonapi.WriteLoadedResponse(progressWriter{e.writer, transfer}, response, load)
 	if transfer.Stop() || err != nil {
 		// The status is sent, so only a closed connection can report the failure.
 		panic(http.ErrAbortHandler)
@@ -91,6 +99,15 @@ func estimateHeapBytes(response proto.Message) (size int64) {
 		for _, result := range response.GetResults() {
 			size += int64(resultHeapBytes + len(result.GetError().GetMessage()))
 		}
+	case *lagboundv1.StatusResponse:
+		size = int64(proto.Size(response))
+		for _, shard := range response.GetShards() {
+			size += reportItemHeapBytes * int64(1+len(shard.GetReplicas()))
+		}
+	case *lagboundv1.GetRoutesResponse:
+		size = int64(proto.Size(response) + reportItemHeapBytes*len(response.GetRoutes()))
+	default:
+		size = int64(proto.Size(response))
 	}
 	return size
 }

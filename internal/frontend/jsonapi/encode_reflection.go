@@ -61,7 +61,7 @@ func (e *encoder) encodeMessage(message protoreflect.Message) {
 }
 
 func (e *encoder) encodeListField(field protoreflect.FieldDescriptor, elements protoreflect.List) {
-	// Such a response has no reservation beyond that of its call.
+	// The reservation of such a response covers no buffer beyond that of its call.
 	const listFlushBytes = 4 << 10
 	e.appendText("[")
 	for i := 0; i < elements.Len() && e.err == nil; i++ {
