@@ -196,6 +196,11 @@ Before the load, the machines held 500,000 listings for each node, first as ten 
 The one took 1,518,000 at 108 µs. **That is 54%, against a target of 80%**, and 65% of ten times the slowest. The CPU time per change is now nearly equal, so the rest is the wait for the slowest shard.
 The figure for `churn` is missing, because my script's timeout ended that phase.
 
+## Run 3: before the release (7b463c64)
+
+Writes now yield to reads, and several rules for slow nodes and outages are new. All were tuned on processes of one machine.
+At full size, do they lower the burst's refusals, and what do they cost? Does the cluster serve again by itself after all machines lose power at peak traffic?
+
 ## What stands in the way
 
 | gap | the measurement that shows it | what would close it |
