@@ -31,6 +31,9 @@ type saturation struct {
 	firstAt, lastAt, heldUntil time.Time
 }
 
+// IsSaturated reports whether the writers ask for all that the majority can take.
+func (c *Controller) IsSaturated() bool { return c.saturation.isSaturated }
+
 // update takes the weight per second that the majority drains.
 func (s *saturation) update(now time.Time, drainRate float64) {
 	elapsed := min(now.Sub(s.updatedAt), 2*waitLifetime)

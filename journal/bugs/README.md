@@ -759,3 +759,4 @@
 - [R991: cheap queries are refused because they are exact, or have a limit over 256](R991-cheap-large-queries-are-refused.md)
 - [R1003: the onset of a congested link delays writes more than a stop (open)](R1003-congested-link-delays-writes.md)
 - [R1010: the limit on refreshes turned `INVALID_ARGUMENT` into `UNAVAILABLE`](R1010-refresh-limit-turns-invalid-into-unavailable.md)
+- [H1070: a bulk load had slower machines replaced for good](H1070-bulk-load-replaces-slower-nodes.md)

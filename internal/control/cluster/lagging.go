@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 
 // laggingNode is a node with a replica that does not serve, although another replica of its shard does.
 type laggingNode struct {
-	// duration omits the time in which the node rebuilt an index.
+	// duration omits the time in which the node rebuilt an index, or in which writes saturated the cluster.
 	duration time.Duration
 	// The node had sampledBacklog when duration was sampledAt.
 	sampledAt      time.Duration
@@ -36,6 +37,9 @@ func (l laggingNodes) addPoll(
 	nodes []metadata.Node, reports map[transport.NodeID]*peerpb.NodeReport, step, replaceAfter time.Duration,
 ) laggingNodes {
 	next, servedWeights, timeout := laggingNodes{}, collectServedWeights(reports), max(replaceAfter, minLagTimeout)
+	// Such writes run at the speed of the faster machines, so a slower one falls behind although it takes any usual load.
+	// One shard suffices, because its writers' batches also set the rate of the others.
+	isSaturated := slices.ContainsFunc(slices.Collect(maps.Values(reports)), (*peerpb.NodeReport).GetLeadsSaturatedShard)
 	for _, node := range nodes {
 		entry, wasLagging := l[node.ID]
 		replicas := reports[node.ID].GetReplicas()
@@ -46,8 +50,8 @@ func (l laggingNodes) addPoll(
 		case reports[node.ID] == nil && wasLagging: // A slow node misses some polls, and has that time as its downtime.
 		case !isLagging:
 			continue
-		case !wasLagging:
-			entry.sampledBacklog = backlog
+		case !wasLagging || isSaturated:
+			entry.sampledAt, entry.sampledBacklog, entry.cannotCatchUp = entry.duration, backlog, false
 		default:
 			if entry.duration += step; entry.duration-entry.sampledAt >= timeout/backlogSampleCount {
 				entry.cannotCatchUp = entry.duration >= timeout && backlog >= entry.sampledBacklog

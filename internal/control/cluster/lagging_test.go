@@ -56,3 +56,33 @@ func TestNodeCannotCatchUpOnlyIfItGainsNothingAfterTheTimeout(t *testing.T) {
 		require.Equal(t, test.expectedSecond, foundSecond, name)
 	}
 }
+
+// H1070
+func TestNodeIsNotJudgedWhileWritesSaturateTheCluster(t *testing.T) {
+	const timeoutSeconds, loadSeconds, endSeconds, never = 100, 1000, 2000, -1
+	for name, test := range map[string]struct {
+		// After the load, the peer indexes 10 a second, and the lagging node laterRate.
+		laterRate      uint64
+		expectedSecond int
+	}{
+		"gaining after the load": {11, never},
+		// The load had 100 s of gaps, so one further sample decides.
+		"slower than the later writes too": {9, loadSeconds + timeoutSeconds/backlogSampleCount},
+	} {
+		var lagging laggingNodes
+		foundSecond := never
+		for second := uint64(0); second < endSeconds && foundSecond == never; second++ {
+			loadTime, laterTime := min(second, loadSeconds), second-min(second, loadSeconds)
+			reports := map[transport.NodeID]*peerpb.NodeReport{
+				1: {Replicas: []*peerpb.ReplicaReport{{Serving: true, IndexedWeight: 100*loadTime + 10*laterTime}}},
+				2: {Replicas: []*peerpb.ReplicaReport{{IndexedWeight: 50*loadTime + test.laterRate*laterTime}}},
+				3: {LeadsSaturatedShard: second <= loadSeconds && second%10 != 5},
+			}
+			lagging = lagging.addPoll([]metadata.Node{{ID: 1}, {ID: 2}}, reports, time.Second, timeoutSeconds*time.Second)
+			if lagging[2].cannotCatchUp {
+				foundSecond = int(second)
+			}
+		}
+		require.Equal(t, test.expectedSecond, foundSecond, name)
+	}
+}

@@ -121,6 +121,7 @@ func (s *Service) newReport() *peerpb.NodeReport {
 		state, status := replica.GetState(), statuses[i]
 		share := state.Range.Fraction() / totalFraction
 		report.CommitDurationMs = max(report.CommitDurationMs, uint64(replica.GetCommitDuration().Milliseconds()))
+		report.LeadsSaturatedShard = report.LeadsSaturatedShard || replica.IsSaturated()
 		load := admission.Load{
 			LagBound: data.LagBound, Lag: status.Lag, CompactionDebt: sample.load.CompactionDebt, ReplicaCount: len(replicas),
 			DrainRate: min(share*data.Builder.GetDrainRate(), replica.GetApplyRate()), WorkRates: workRates.Scale(share),
