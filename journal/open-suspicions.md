@@ -20,7 +20,6 @@ None was reproduced, and none loses data.
 ## Seen once on later code
 
 - From reading: Python's rate probe takes a proxy's quick error for a fast endpoint.
-- On a disk that root had filled, a backup read failed once with `NOT_FOUND`, and `verify` gave no response within 8 s. From reading, a cluster state or a Raft entry above a reserve file's size waits for space there, and stops the node's deletes.
 - A node process of the conformance tests logged nothing and did not listen for 60 s, once, while its parent was repeatedly stopped with a signal.
 - The change feed had no success for 6 s in a run with restored and empty disks.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.

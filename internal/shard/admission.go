@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -141,7 +142,7 @@ func (r *Replica) decideWaiting() {
 
 // decideLocked queues proposal for the log, fails it, or tells it to wait.
 func (r *Replica) decideLocked(proposal *Proposal, request admission.Request) admission.Decision {
-	if failure := r.checkPreconditionsLocked(proposal.command); failure != nil {
+	if failure := cmp.Or(r.checkPreconditionsLocked(proposal.command), r.checkEntrySize(proposal)); failure != nil {
 		r.finishProposal(proposal, failure)
 		return admission.Decision{Action: admission.Refuse}
 	}
@@ -161,6 +162,18 @@ func (r *Replica) decideLocked(proposal *Proposal, request admission.Request) ad
 		r.finishProposal(proposal, r.convertRefusal(decision))
 	}
 	return decision
+}
+
+// checkEntrySize refuses a command whose entry would wait for disk space, and so stop all others. A full disk
+// refuses the writes without a delete anyway.
+func (r *Replica) checkEntrySize(proposal *Proposal) *apierror.Error {
+	size, maxSize := proposal.command.GetSize(), r.set.config.Disk.GetMaxEntryBytes()
+	if size <= maxSize || !proposal.request.HasDelete {
+		return nil
+	}
+	return apierror.New(apierror.Unavailable,
+		"shard %d: the leader's full disk takes entries of at most %d bytes, and this one has %d; send smaller batches",
+		r.id, maxSize, size)
 }
 
 // checkPreconditionsLocked returns why this replica cannot log command at any load.

@@ -2,6 +2,7 @@ package features_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -144,6 +145,22 @@ func (c *loopDiskCluster) restartNode() {
 	require.NoError(c.t, c.WaitUntilReady(ctx))
 }
 
+func (c *loopDiskCluster) waitForReserveFiles(fileCount int) {
+	c.waitUntil("the reserve is complete", func() bool {
+		files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
+		return len(files) >= fileCount
+	})
+}
+
+func (c *loopDiskCluster) restartOnDiskThatRootHasFilled() {
+	c.Kill()
+	// The second write takes the blocks that delayed allocation returns at the sync.
+	const script = `cat /dev/zero > "$0/other/file"; sync -f "$0"; cat /dev/zero >> "$0/other/file"`
+	output, err := exec.Command("sh", "-c", script, c.mountPoint).CombinedOutput()
+	require.Error(c.t, err, "%s", output)
+	c.restartNode()
+}
+
 // requireRemedies applies each remedy that the error of a full disk names.
 func (c *loopDiskCluster) requireRemedies() {
 	c.deleteRecords(20, 20)
@@ -203,10 +220,7 @@ func TestRemediesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 			for range 20 {
 				require.True(t, c.tryPuts("short texts", 200, random))
 			}
-			c.waitUntil("the reserve is complete", func() bool {
-				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
-				return len(files) >= 48
-			})
+			c.waitForReserveFiles(48)
 			fillDisk := func() {
 				for err := error(nil); err == nil; {
 					err = os.WriteFile(filepath.Join(c.mountPoint, "other", fmt.Sprint(rand.Uint64())), make([]byte, test.fileBytes), 0o600)
@@ -255,10 +269,7 @@ func TestPurgeFreesSpaceAfterRootHasUsedAPartOfItsShare(t *testing.T) {
 			for range 50 {
 				require.True(t, c.tryPuts("blobs", 200, random))
 			}
-			c.waitUntil("the reserve is complete", func() bool {
-				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
-				return len(files) >= 120 // They have 256 KiB each.
-			})
+			c.waitForReserveFiles(120) // They have 256 KiB each.
 			if test.isStopped {
 				c.Kill()
 			}
@@ -283,19 +294,61 @@ func TestLargeBatchesAreReplayedOnADiskThatRootHasFilled(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			c, random := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes), rand.New(rand.NewPCG(45, 701))
-			c.waitUntil("the reserve is complete", func() bool {
-				files, _ := os.ReadDir(filepath.Join(c.mountPoint, "data/reserve"))
-				return len(files) >= 60
-			})
+			c.waitForReserveFiles(60)
 			require.True(t, c.tryPuts(kind, 150, random))
-			c.Kill()
-			// The second write takes the blocks that delayed allocation returns at the sync.
-			const script = `cat /dev/zero > "$0/other/file"; sync -f "$0"; cat /dev/zero >> "$0/other/file"`
-			output, err := exec.Command("sh", "-c", script, c.mountPoint).CombinedOutput()
-			require.Error(t, err, "%s", output)
-			c.restartNode()
+			c.restartOnDiskThatRootHasFilled()
 			c.deleteRecords(2, 10)
 			require.Equal(t, "130", strings.TrimSpace(c.requireSuccess("count")))
 		})
 	}
+}
+
+// R1021
+func TestBackupWorksOnADiskThatRootHasFilled(t *testing.T) {
+	t.Parallel()
+	c, random := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes), rand.New(rand.NewPCG(45, 1021))
+	c.waitForReserveFiles(60)
+	require.True(t, c.tryPuts("lists", 50, random))
+	c.restartOnDiskThatRootHasFilled()
+	location := filepath.Join(t.TempDir(), "backup")
+	c.requireSuccess("backup " + location)
+	require.Contains(t, c.requireSuccess("restore --verify-only "+location), "Records: 50.")
+}
+
+// H1022. Each reserve file has 256 KiB.
+func TestLargeBatchesStopNoDeleteOnADiskThatRootHasFilled(t *testing.T) {
+	t.Parallel()
+	c := startOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes)
+	c.waitForReserveFiles(60)
+	c.restartOnDiskThatRootHasFilled()
+	sendDeletes := func(ctx context.Context, deleteCount, payloadCount int) error {
+		var operations []*lagboundv1.Operation
+		for i := range deleteCount {
+			operations = append(operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprintf("%0256d", i),
+			})
+		}
+		for range payloadCount {
+			operations = append(operations, &lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: "large", Payload: `"` + strings.Repeat("x", 60_000) + `"`,
+			})
+		}
+		response, err := c.client.Write(ctx, &lagboundv1.WriteRequest{Operations: operations})
+		if err != nil {
+			return err
+		}
+		return client.GetFirstError(response)
+	}
+	// The client would retry this batch until its timeout.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(t, sendDeletes(ctx, 20, 10))
+
+	errs := make([]error, 8)
+	var writers sync.WaitGroup
+	for i := range errs {
+		writers.Go(func() { errs[i] = sendDeletes(t.Context(), 600, 0) })
+	}
+	writers.Wait()
+	require.NoError(t, errors.Join(errs...))
 }

@@ -37,6 +37,23 @@ func (b *Budget) GetMaxWriteBytes() int {
 	return int(max(b.reserve.getLargestBytes(), minReserveFileBytes) / 2)
 }
 
+// GetMaxEntryBytes returns the size of the largest Raft entry that fits a new file, or math.MaxInt. It makes no system call.
+func (b *Budget) GetMaxEntryBytes() int {
+	byteCount := b.GetMaxWriteBytes()
+	if byteCount == math.MaxInt {
+		return byteCount
+	}
+	return byteCount + byteCount*3/4
+}
+
+// MeasureMaxWriteBytes returns the GetMaxWriteBytes of the budget of file, by a recent measurement.
+func MeasureMaxWriteBytes(file vfs.File) int {
+	if f, isLow := checkLowDisk(file); isLow {
+		return f.fs.budget.GetMaxWriteBytes()
+	}
+	return math.MaxInt
+}
+
 // MustStartNewSegment is MustStartNewFile for a write of unknown size, which may have half of a reserve file. The file
 // ends with the write that reaches maxSize. Blocks beyond that are allocated only while freed space is lost.
 func MustStartNewSegment(file vfs.File, size, maxSize int64) bool {

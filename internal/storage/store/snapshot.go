@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
 	"github.com/lagbound/lagbound/internal/storage/resultstore"
@@ -24,8 +26,11 @@ type Snapshot struct {
 	results *resultstore.Snapshot
 	tableID uint64
 	// table is closed once it is written. Each view opens a copy.
-	table    *keydir.Table
-	isClosed atomic.Bool
+	table *keydir.Table
+	// tableFS is Config.BulkFS, or is in memory and has reservedBytes of Config.TableBudget.
+	tableFS       vfs.FS
+	reservedBytes int64
+	isClosed      atomic.Bool
 	// writeTable creates table at its first call. Reads report its error instead of
 	// OpenSnapshot, whose caller may be applying a command that cannot fail.
 	writeTable func() error
@@ -75,12 +80,27 @@ func (s *Store) BeginSnapshot(shardID uint64) (*Snapshot, error) {
 // FinishOpening copies the directory entries to a file. It may run concurrently with the other methods, which wait for it.
 func (s *Snapshot) FinishOpening() { _ = s.writeTable() }
 
+// createTable lets a node that can create no file still serve a backup or another replica.
+func (s *Snapshot) createTable() (err error) {
+	path, budget := s.store.getTablePath(s.tableID, entriesSuffix), s.store.config.TableBudget
+	s.tableFS = s.store.config.BulkFS
+	if s.table, err = keydir.CreateTable(s.tableFS, path); !safefile.IsOutOfSpace(err) || budget == nil {
+		return err
+	}
+	byteCount := 2 * keydir.EntryBytes * int64(s.State.RecordCount) // A file in memory grows by copies.
+	if budget.Used()+byteCount > budget.Limit()/2 || budget.TryReserve(byteCount) != nil {
+		return fmt.Errorf("%w, and the node cannot spare %d bytes of memory instead", err, byteCount)
+	}
+	s.tableFS, s.reservedBytes = vfs.NewMem(), byteCount
+	s.table, err = keydir.CreateTable(s.tableFS, entriesSuffix)
+	return err
+}
+
 func (s *Snapshot) copyEntries(view *View) (err error) {
 	if s.isClosed.Load() {
 		return fs.ErrClosed
 	}
-	s.table, err = keydir.CreateTable(s.store.config.BulkFS, s.store.getTablePath(s.tableID, entriesSuffix))
-	if err != nil {
+	if err := s.createTable(); err != nil {
 		return err
 	}
 	err = view.scanEntries(s.State.Range, func(entries []keydir.Entry) (bool, error) {
@@ -100,7 +120,7 @@ func (s *Snapshot) WithView(read func(*View) error) error {
 	if err := s.writeTable(); err != nil {
 		return fmt.Errorf("open a snapshot of shard %d: %w", s.State.ID, err)
 	}
-	table, err := s.table.OpenCopy(s.store.config.BulkFS)
+	table, err := s.table.OpenCopy(s.tableFS)
 	if err != nil {
 		return fmt.Errorf("read a snapshot of shard %d: %w", s.State.ID, err)
 	}
@@ -112,8 +132,11 @@ func (s *Snapshot) WithView(read func(*View) error) error {
 
 // Close frees the snapshot.
 func (s *Snapshot) Close() error {
-	s.isClosed.Store(true)
+	wasClosed := s.isClosed.Swap(true)
 	s.FinishOpening()
+	if s.reservedBytes > 0 && !wasClosed {
+		s.store.config.TableBudget.Release(s.reservedBytes)
+	}
 	s.store.pins.remove(s.pin)
 	if s.table != nil {
 		s.store.removeTableFiles(s.tableID)

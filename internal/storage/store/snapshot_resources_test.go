@@ -1,15 +1,20 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
+	"github.com/lagbound/lagbound/internal/storage/keydir"
 )
 
 // descriptorCountingFS counts only tables, which no background task opens.
@@ -100,4 +105,40 @@ func TestSnapshotRetainsNothingOfOtherShards(t *testing.T) {
 	require.Equal(t, []uint64{3}, snapshot.pin.states.listIDs())
 	require.Len(t, maps.Collect(snapshot.pin.logs.iterateLogs()), 1)
 	require.Len(t, snapshot.pin.logs.getLog(3).runs, 1)
+}
+
+// R1021
+func TestSnapshotKeepsItsTableInMemoryIfNoFileCanBeCreated(t *testing.T) {
+	const recordCount, tableBytes = 1000, 2 * 1000 * keydir.EntryBytes
+	config := newTestConfig(t, vfs.NewMem())
+	config.TableBudget = memory.NewBudget("tables", 3*tableBytes)
+	config.BulkFS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, entriesSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	opened, err := Open(config)
+	require.NoError(t, err)
+	defer opened.Close()
+	state, batch := NewShardState(1, record.FullRange), opened.NewBatch()
+	for index := range recordCount {
+		id := fmt.Sprint(index)
+		batch.SetRecord(record.NewKey(id), &record.Record{ID: []byte(id)})
+	}
+	state.RecordCount = recordCount
+	batch.SetState(state)
+	require.NoError(t, batch.Commit())
+
+	first, err := opened.OpenSnapshot(1)
+	require.NoError(t, err)
+	scannedCount := 0
+	require.NoError(t, first.scanRecords(func(*item, *partValues) error { scannedCount++; return nil }))
+	require.Equal(t, recordCount, scannedCount)
+	second, err := opened.OpenSnapshot(1)
+	require.NoError(t, err)
+	require.ErrorIs(t, second.WithView(func(*View) error { return nil }), syscall.ENOSPC, "two tables exceed half of the budget")
+	require.EqualValues(t, tableBytes, config.TableBudget.Used())
+	require.NoError(t, errors.Join(first.Close(), second.Close()))
+	require.Zero(t, config.TableBudget.Used())
 }

@@ -44,6 +44,8 @@ type Config struct {
 	// BulkFS, unless nil, writes the checkpoint and the tables. On a full disk it must
 	// fail instead of waiting, so that their partial files are deleted.
 	BulkFS vfs.FS
+	// TableBudget, unless nil, holds the tables of snapshots for which BulkFS has no space, in at most half of its limit.
+	TableBudget *memory.Budget
 	// MustExist makes a missing store ErrCorrupt instead of a new store.
 	MustExist bool
 	// Budget holds the directory, and determines GetRecordCapacity. The default
