@@ -28,6 +28,8 @@ With three attempts in each run, the script then failed in 0 of 8 runs, against 
 
 **What remains.** If both followers are unconfirmed at once, and return within the second for which their leader keeps its term, neither can lower the floor. No rule could: the leader sees the same as in the first row of the table.
 After any longer reboot of both, the leader has resigned, and the shard is in the state of [H84](H84-full-lagging-node-stops-reads.md), as with 0.6.0.
+`r810_full_followers_reboot_at_once.py` shows the remainder. Key reads of other records succeed for about 2 s, because they pass the entries that do not name their keys, and then fail too.
+The script cannot be deterministic, because the followers must return within that second.
 
 **Tests.** `TestReadsContinueAfterFullFollowersRebootInTurn` replaces the script, which needed a race. `TestReadsCoverTheCommitsOfRolledBackDisks` adds to the seeded model the rollbacks of any followers, at once or in turn, that no stamp exposes.
 It finds a bound without any floor within 200 seeds. Scripts in `TestQuorumReads` find the two planted bugs that those seeds miss: a floor at the leader's bound, and a floor from a read by outdated voters.

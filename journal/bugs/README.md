@@ -750,6 +750,9 @@
 - [R1007: `import` rejects some CSV exports of 0.4.0](R1007-old-csv-export-is-rejected.md)
 - [R1008: the drop of a text field delays counts with a text (open)](R1008-text-field-drop-delays-counts.md)
 - [H1020: after a restart on an ext4 that root had filled, a purge freed nothing](H1020-replay-prevents-the-refill-of-roots-share.md)
+- [R1021: no backup was possible on an ext4 that root had filled](R1021-backup-fails-on-root-filled-disk.md)
+- [H1022: one large batch stopped all deletes on an ext4 that root had filled](H1022-large-batch-stops-deletes-on-root-filled-disk.md)
+- [R1023: delete markers do not expire below half of the reserve (open)](R1023-markers-do-not-expire-on-a-full-disk.md)
 - [H1009: deletes stop after a program of root has filled the disk (open)](H1009-root-program-leaves-no-space-for-deletes.md)
 - [U57: writes are slower while nodes are added (open)](U57-added-nodes-slow-writes.md)
 - [H981: after a restore, an unfinished change of the language passed a node that was down](H981-restored-language-change-passes-a-down-node.md)
