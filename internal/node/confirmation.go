@@ -78,16 +78,20 @@ func (n *node) removeRunDirectory(id transport.NodeID) {
 func (n *node) beginConfirmation() error {
 	verdict := n.runDirectory.GetVerdict()
 	if verdict == rundir.Matching || n.directory.isNew {
+		n.proof.isWaived.Store(len(n.runDirectory.ReadNote(waiverNoteName)) > 0)
 		return n.runDirectory.StartTracking()
 	}
+	n.setWaived(false)
 	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current",
 		"local_stamp", verdict.String())
 	hasProof := n.proof.current.Load() != nil
 	n.host.RequireConfirmation(host.ConfirmationConfig{
 		Metadata: n.cluster.GetCopyMetadata(),
 		// Nodes that a recovery has given up would otherwise confirm each other in turn.
-		RequiresAllVoters:     verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
-		ListExtraWitnesses:    func() []transport.NodeID { return n.proof.get().listSurvivors() },
+		RequiresAllVoters: verdict == rundir.Revoked || len(n.proof.get().Successors) > 0,
+		ListExtraWitnesses: func() []transport.NodeID {
+			return append(n.proof.get().listSurvivors(), n.proof.get().listLaterWitnesses()...)
+		},
 		ListReplacedMembers:   n.cluster.ListReplacedMembers,
 		GetStoredKeyFractions: n.cluster.GetStoredKeyFractions,
 		ReviewWaiver:          n.reviewWaiver,
@@ -111,7 +115,7 @@ func (n *node) describeResumeRefusal(state *metadata.State, status host.Confirma
 	if state == nil || !awaitsWitness || status.RequiresRecovery && len(proof.Successors) == 0 {
 		return ""
 	}
-	return proof.describeWait(state, status.Awaited)
+	return proof.describeWait(state, status)
 }
 
 // checkStartIsConfirmed returns an error that names what the node waits for, and the command that ends the wait.

@@ -16,10 +16,11 @@ import (
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	clusteridentity "github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/replication/host"
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// proofWriteTimeout bounds how long a full or hung disk keeps a node serving after it has met a successor.
+// proofWriteTimeout bounds how long a full or hung disk keeps a node serving after it has found a proof.
 const proofWriteTimeout = time.Second
 
 var outdatedProofFormat = safefile.Format{Name: "outdated", Version: 1}
@@ -33,6 +34,8 @@ type outdatedProof struct {
 	// IsRolledBack means that the Raft log has lacked the local stamp.
 	IsRolledBack bool        `json:"is_rolled_back,omitempty"`
 	Successors   []successor `json:"successors,omitempty"`
+	// LaterWitnesses have stopped the node after a waiver.
+	LaterWitnesses []laterWitness `json:"later_witnesses,omitempty"`
 }
 
 // successor is an incarnation that has given the node up.
@@ -48,8 +51,8 @@ type proofState struct {
 	mutex sync.Mutex
 	// current is nil without a proof.
 	current atomic.Pointer[outdatedProof]
-	// isResumed means that an operator has waived a witness despite current.
-	isResumed atomic.Bool
+	// isWaived means that this process, or one whose local stamp it continues, has waived a witness.
+	isWaived atomic.Bool
 }
 
 func (s *proofState) get() outdatedProof {
@@ -71,6 +74,13 @@ func (p outdatedProof) listSurvivors() (nodes []transport.NodeID) {
 	return nodes
 }
 
+func (p outdatedProof) listLaterWitnesses() (nodes []transport.NodeID) {
+	for _, witness := range p.LaterWitnesses {
+		nodes = append(nodes, witness.ID)
+	}
+	return nodes
+}
+
 func (p outdatedProof) listAddresses() (addresses []string) {
 	for _, s := range p.Successors {
 		addresses = append(addresses, s.PeerAddress)
@@ -78,10 +88,10 @@ func (p outdatedProof) listAddresses() (addresses []string) {
 	return addresses
 }
 
-// describeWait completes a sentence about a node that has p, and waits for awaited. It returns "" for the zero proof.
-func (p outdatedProof) describeWait(state *metadata.State, awaited []transport.NodeID) string {
-	names := strings.Join(slices.Sorted(slices.Values(state.ListNamesOrIDs(awaited))), ", ")
-	switch {
+// describeWait completes a sentence about a node that has p, and has status. It returns "" for the zero proof.
+func (p outdatedProof) describeWait(state *metadata.State, status host.ConfirmationStatus) string {
+	names := strings.Join(slices.Sorted(slices.Values(state.ListNamesOrIDs(status.Awaited))), ", ")
+	switch witnesses := p.listUnrefutedWitnesses(state, status.Awaited); {
 	case len(p.Successors) > 0:
 		return fmt.Sprintf("serves nothing, because the cluster was recovered at %.300s without its data directory; %s; "+
 			"only if that recovery ran on a copy by mistake, stop the copy, and bring back %s",
@@ -90,6 +100,14 @@ func (p outdatedProof) describeWait(state *metadata.State, awaited []transport.N
 		return fmt.Sprintf("waits for %[1]s to confirm its data directory, which was rolled back and lacks writes that it "+
 			"has synced, so it cannot be resumed; bring back %[1]s with the same data, or, if that is lost, "+
 			"give up those writes with `lagbound recover`", names)
+	case len(witnesses) > 0:
+		waivable := slices.DeleteFunc(slices.Clone(status.Awaited), func(node transport.NodeID) bool {
+			return slices.Contains(status.Running, node) && !slices.Contains(p.listLaterWitnesses(), node)
+		})
+		return fmt.Sprintf("serves nothing, because the node at %.300s has seen a later state of its data directory; "+
+			"bring back the absent nodes with the same data, or, to give up the later writes, stop that node, "+
+			"run `lagbound reset` on it, and run `lagbound resume --without %s`",
+			witnesses[0].PeerAddress, strings.Join(slices.Sorted(slices.Values(state.ListNamesOrIDs(waivable))), ","))
 	}
 	return ""
 }
@@ -153,7 +171,7 @@ func formatSuccessorFact(incarnationID uint64) string {
 // refuteSuccessors follows a confirmation. The successors whose survivors have all answered have begun
 // from copies, so they do not stop the node again until it reboots.
 func (n *node) refuteSuccessors() {
-	if n.proof.isResumed.Load() || n.isGivenUp.Load() {
+	if n.proof.isWaived.Load() || n.isGivenUp.Load() {
 		return
 	}
 	for _, s := range n.proof.get().Successors {
@@ -169,10 +187,18 @@ func (n *node) handleSuccessor(peer clusteridentity.Identity) {
 	defer n.proof.mutex.Unlock()
 	proof, id := n.proof.get(), peer.Incarnation.ID
 	isRefuted, _ := n.runDirectory.HasFact(formatSuccessorFact(id)) // After an error, stopping is the safe choice.
-	if isRefuted || proof.hasSuccessor(id) || n.isGivenUp.Swap(true) {
+	if isRefuted || proof.hasSuccessor(id) {
 		return
 	}
 	proof.Successors = append(slices.Clone(proof.Successors), successor{id, peer.PeerAddress, peer.Incarnation.Survivors})
+	n.stopWithProofLocked(proof, fmt.Errorf("%w, and continues as incarnation %016x", errGivenUp, id))
+}
+
+// stopWithProofLocked stores proof, revokes the local stamp, and fails with reason. Only its first call has an effect.
+func (n *node) stopWithProofLocked(proof outdatedProof, reason error) {
+	if n.isGivenUp.Swap(true) {
+		return
+	}
 	n.proof.current.Store(&proof)
 	err, written := n.runDirectory.RevokeStamp(), make(chan error, 1)
 	go func() { written <- n.writeProofFile(proof) }()
@@ -183,33 +209,39 @@ func (n *node) handleSuccessor(peer clusteridentity.Identity) {
 		err = errors.Join(err, errors.New("the disk is full or hung"))
 	}
 	if err != nil {
-		n.fail(fmt.Errorf("could not store that %s, and continues as incarnation %016x: %w", errGivenUp.Error(), id, err))
-		return
+		reason = fmt.Errorf("could not store that %s: %w", reason.Error(), err)
 	}
-	n.fail(fmt.Errorf("%w, and continues as incarnation %016x", errGivenUp, id))
+	n.fail(reason)
 }
 
 // reviewWaiver refuses a resume while the node has a proof. A contact with a successor stops being one
 // once that successor has no process, because it may have begun from a copy that an operator has now stopped.
+// The same holds for a later witness, whose writes the operator may give up.
 func (n *node) reviewWaiver(ctx context.Context) (refusal string) {
 	if n.cluster.GetState() == nil {
 		return "has not joined a cluster"
 	}
 	// The calls have their own timeouts. A shorter one would not tell a machine that is off from a slow one.
 	ctx, proof := context.WithoutCancel(ctx), n.proof.get()
-	if proof.IsRolledBack || n.cluster.GetDiscoverer().MayHaveSuccessor(ctx, proof.listAddresses()) {
-		return proof.describeWait(n.cluster.GetState(), n.host.GetConfirmationStatus().Awaited)
+	state, status := n.cluster.GetState(), n.host.GetConfirmationStatus()
+	mayBeRunning := func(witness laterWitness) bool {
+		return n.cluster.GetDiscoverer().MayBeRunning(ctx, witness.ID, witness.PeerAddress)
+	}
+	if proof.IsRolledBack || n.cluster.GetDiscoverer().MayHaveSuccessor(ctx, proof.listAddresses()) ||
+		slices.ContainsFunc(proof.listUnrefutedWitnesses(state, status.Awaited), mayBeRunning) {
+		return proof.describeWait(state, status)
 	}
 	witness, unanswered := n.cluster.GetDiscoverer().FindLaterWitness(ctx)
 	if witness != nil {
 		return fmt.Sprintf("cannot be resumed, because node %[1]s at %[2]s has seen a later state of its data directory; "+
-			"bring back the absent nodes with the same data, or, to give up the later writes, stop %[1]s first",
+			"bring back the absent nodes with the same data, or, to give up the later writes, stop %[1]s first, and run "+
+			"`lagbound reset` on it",
 			witness.Name, witness.PeerAddress)
 	}
 	if len(unanswered) > 0 {
 		return fmt.Sprintf("cannot be resumed yet, because the node at %.300s is no member that it knows, and has not answered "+
 			"whether it has seen a later state of the data directory; repeat the command, or stop that node first", unanswered[0])
 	}
-	n.proof.isResumed.Store(true)
+	n.setWaived(true)
 	return ""
 }

@@ -149,8 +149,8 @@ func (n *node) handleFailure(err error, hasStarted bool) error {
 		logger.Info("the node was decommissioned, and stops")
 		n.removeRunDirectory(n.directory.identity.NodeID)
 		return nil
-	case errors.Is(err, errGivenUp), errors.Is(err, errDataIsReadable):
-		// Neither recurs, and a node that was given up would answer during a delay.
+	case errors.Is(err, errGivenUp), errors.Is(err, errLaterWitness), errors.Is(err, errDataIsReadable):
+		// None recurs, and a node that was given up would answer during a delay.
 		logger.Error("the node stops", "error", err)
 		return ErrRestart
 	case errors.Is(err, discovery.ErrJoinRefused), errors.Is(err, safefile.ErrUnsupportedVersion):

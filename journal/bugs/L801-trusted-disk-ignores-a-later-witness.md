@@ -14,11 +14,33 @@
 
 ## A witness that is down during the waiver
 
-No system can fix that case. In run A, n1 and n2 lose power, and nothing happens afterwards. In run B, n4 joins, writes are acknowledged, and n1 and n2 are rolled back.
+No system can keep the nodes from serving in that case. In run A, n1 and n2 lose power, and nothing happens afterwards. In run B, n4 joins, writes are acknowledged, and n1 and n2 are rolled back.
 In both, they then reboot while n3 and n4 send nothing, and get `resume --without n3`. Their disks and all messages are equal, and neither disk names n4. The command exists so that they serve in A, so they serve in B.
 Without the command or the flag they wait in both runs, which is the default.
 
-Stopping them once n4 starts would not help either. They may have acknowledged new writes by then, so each of the two histories has writes that the other lacks.
-The nodes also see the same events as in the documented way to give up the later writes, which is to stop n4 during `resume`. So both sides keep their data, and n4 reports the rollback.
+## A witness that returns after the waiver
 
-`l801_later_witness_does_not_stop_resumed_nodes.py` shows that case.
+Release 0.6.0 stopped the resumed nodes then. The fix of [H444](H444-later-node-breaks-rollback.md) had made them ignore n4, which detached and advised its own `reset`.
+This was first left open, because each history may have writes that the other lacks. But that is a reason to stop and let the operator choose.
+
+**Cause.** Ignoring an unknown node is right only if all voters have confirmed each other, which is what a rollback of the whole cluster means. A node forgot that it had skipped one.
+
+**Fix.** A waiver is noted in `--run-dir`, so it lasts as long as the local stamp that it has produced. The witness calls `CompareStamp` on the members before it detaches, and every 3 s without a leader.
+A recipient with a waiver stores the witness in `outdated`, restarts without its local stamp, and refuses `resume` while the witness runs. It keeps its data. A witness of 0.6.0 has the same effect through its Raft stream.
+
+| rejected option | reason |
+|---|---|
+| Count unknown nodes in the handshake after a waiver, and nothing else | The witness detaches within milliseconds of its start, which races with the handshake. A failed handshake also sets the writes since the waiver aside. |
+| Compare only stamps | A follower has stamps only of its leaders. So undone metadata counts too. |
+| Store the waiver in the data directory | A copy would inherit it, and a later node would then stop a deliberate rollback to that copy. |
+| Store nothing, and stop whenever a voter is silent | After a deliberate rollback, one failed node and one forgotten later node would stop the cluster. |
+
+A fork, a recovered cluster and another cluster have other incarnations, so the transport refuses their calls. A copy at a new address dials nobody, and a damaged node sets its data aside before it calls.
+A cluster that was never rolled back has every stamp and every committed update.
+
+**Tests.** `TestLaterWitnessStopsNodesThatRunOnAWaiver` replaces the script. `TestRollbackOfTheClusterEndsAnEarlierWaiver` covers the end of a waiver.
+
+**Cost.** A later node that was not reset stops a deliberately rolled-back cluster if that has needed a waiver, until an operator resumes it. An undone node detaches up to 1 s later if a member is paused, and only once it reaches the leader directly.
+
+**What no rule covers.** A start without a waiver ignores the witness: one that all current voters have confirmed, or one from a snapshot with `--run-dir`. Its disk, its run directory and its peers' answers
+equal those after a deliberate rollback of all nodes, beside which the same witness must change nothing.

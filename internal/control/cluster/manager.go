@@ -205,7 +205,7 @@ func (m *Manager) Start(host *host.Host) error {
 	for _, loop := range []func(){
 		m.runRegisterLoop, m.runTargetLoop, m.discoverer.Run, m.runDescriptorLoop, m.runPublishLoop, m.runControlLoop,
 		m.runReservationLoop, m.runFinalizationLoop, m.runAnnouncedSchemaLoop, m.runPostponementLoop, m.runHistoryCheckLoop,
-		m.runSchemaDiscoveryLoop,
+		m.runSchemaDiscoveryLoop, m.runStampComparisonLoop,
 	} {
 		m.loops.Go(loop)
 	}

@@ -52,6 +52,9 @@ type Config struct {
 	// IsKnownNode, if not nil, is false for a node that the metadata does not list. If such a node shares no group with
 	// this one, and remembers a stamp that the log lacks, the host ignores it instead of failing. It must not block.
 	IsKnownNode func(transport.NodeID) bool
+	// OnLaterWitness, which may be nil, is called for such a node, and for a caller of CompareStamp whose
+	// stamp the log lacks. It reports whether this node has stopped serving because of such a witness.
+	OnLaterWitness func(witness transport.NodeID, address string) (hasStopped bool)
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

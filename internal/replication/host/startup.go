@@ -103,6 +103,8 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 			replica.ErrStaleDisk, node, reply.witnessed.Counter, reply.witnessed.Epoch)
 		if h.isKnownNode(node) {
 			h.fail(err)
+		} else {
+			h.reportLaterWitness(node, h.config.Transport.GetAddress(node))
 		}
 		return err
 	}

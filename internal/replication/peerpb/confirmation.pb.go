@@ -541,6 +541,139 @@ func (x *WaiveWitnessesResponse) GetRefusal() string {
 	return ""
 }
 
+type CompareStampRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient uint64                 `protobuf:"fixed64,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// The caller's last stamp of the recipient, or zero.
+	Witnessed *LogStamp `protobuf:"bytes,2,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The caller's node ID and peer address.
+	Witness        uint64 `protobuf:"fixed64,3,opt,name=witness,proto3" json:"witness,omitempty"`
+	WitnessAddress string `protobuf:"bytes,4,opt,name=witness_address,json=witnessAddress,proto3" json:"witness_address,omitempty"`
+	// A metadata leader lacks an update that the caller has. That counts like a stamp which the log lacks.
+	IsUndone      bool `protobuf:"varint,5,opt,name=is_undone,json=isUndone,proto3" json:"is_undone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareStampRequest) Reset() {
+	*x = CompareStampRequest{}
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareStampRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareStampRequest) ProtoMessage() {}
+
+func (x *CompareStampRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareStampRequest.ProtoReflect.Descriptor instead.
+func (*CompareStampRequest) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CompareStampRequest) GetRecipient() uint64 {
+	if x != nil {
+		return x.Recipient
+	}
+	return 0
+}
+
+func (x *CompareStampRequest) GetWitnessed() *LogStamp {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *CompareStampRequest) GetWitness() uint64 {
+	if x != nil {
+		return x.Witness
+	}
+	return 0
+}
+
+func (x *CompareStampRequest) GetWitnessAddress() string {
+	if x != nil {
+		return x.WitnessAddress
+	}
+	return ""
+}
+
+func (x *CompareStampRequest) GetIsUndone() bool {
+	if x != nil {
+		return x.IsUndone
+	}
+	return false
+}
+
+// Both fields are false if the log has the stamp, or if the node ignores it because all its witnesses have confirmed it.
+type CompareStampResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HasStopped bool                   `protobuf:"varint,1,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	// The log lacks the stamp, and the node may still get a waiver.
+	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareStampResponse) Reset() {
+	*x = CompareStampResponse{}
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareStampResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareStampResponse) ProtoMessage() {}
+
+func (x *CompareStampResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lagbound_peer_v1_confirmation_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareStampResponse.ProtoReflect.Descriptor instead.
+func (*CompareStampResponse) Descriptor() ([]byte, []int) {
+	return file_lagbound_peer_v1_confirmation_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CompareStampResponse) GetHasStopped() bool {
+	if x != nil {
+		return x.HasStopped
+	}
+	return false
+}
+
+func (x *CompareStampResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 var File_lagbound_peer_v1_confirmation_proto protoreflect.FileDescriptor
 
 const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
@@ -579,13 +712,24 @@ const file_lagbound_peer_v1_confirmation_proto_rawDesc = "" +
 	"\x16WaiveWitnessesResponse\x12\x1f\n" +
 	"\vwas_waiting\x18\x01 \x01(\bR\n" +
 	"wasWaiting\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal2\x9c\x03\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xcd\x01\n" +
+	"\x13CompareStampRequest\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\x06R\trecipient\x128\n" +
+	"\twitnessed\x18\x02 \x01(\v2\x1a.lagbound.peer.v1.LogStampR\twitnessed\x12\x18\n" +
+	"\awitness\x18\x03 \x01(\x06R\awitness\x12'\n" +
+	"\x0fwitness_address\x18\x04 \x01(\tR\x0ewitnessAddress\x12\x1b\n" +
+	"\tis_undone\x18\x05 \x01(\bR\bisUndone\"^\n" +
+	"\x14CompareStampResponse\x12\x1f\n" +
+	"\vhas_stopped\x18\x01 \x01(\bR\n" +
+	"hasStopped\x12%\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed2\xfb\x03\n" +
 	"\fConfirmation\x12W\n" +
 	"\n" +
 	"StoreEpoch\x12#.lagbound.peer.v1.StoreEpochRequest\x1a$.lagbound.peer.v1.StoreEpochResponse\x12i\n" +
 	"\x10CommitEmptyEntry\x12).lagbound.peer.v1.CommitEmptyEntryRequest\x1a*.lagbound.peer.v1.CommitEmptyEntryResponse\x12c\n" +
 	"\x0eReadLearnerLog\x12'.lagbound.peer.v1.ReadLearnerLogRequest\x1a(.lagbound.peer.v1.ReadLearnerLogResponse\x12c\n" +
-	"\x0eWaiveWitnesses\x12'.lagbound.peer.v1.WaiveWitnessesRequest\x1a(.lagbound.peer.v1.WaiveWitnessesResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
+	"\x0eWaiveWitnesses\x12'.lagbound.peer.v1.WaiveWitnessesRequest\x1a(.lagbound.peer.v1.WaiveWitnessesResponse\x12]\n" +
+	"\fCompareStamp\x12%.lagbound.peer.v1.CompareStampRequest\x1a&.lagbound.peer.v1.CompareStampResponseB:Z8github.com/lagbound/lagbound/internal/replication/peerpbb\x06proto3"
 
 var (
 	file_lagbound_peer_v1_confirmation_proto_rawDescOnce sync.Once
@@ -599,7 +743,7 @@ func file_lagbound_peer_v1_confirmation_proto_rawDescGZIP() []byte {
 	return file_lagbound_peer_v1_confirmation_proto_rawDescData
 }
 
-var file_lagbound_peer_v1_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_lagbound_peer_v1_confirmation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_lagbound_peer_v1_confirmation_proto_goTypes = []any{
 	(*LogStamp)(nil),                 // 0: lagbound.peer.v1.LogStamp
 	(*LogPosition)(nil),              // 1: lagbound.peer.v1.LogPosition
@@ -611,28 +755,33 @@ var file_lagbound_peer_v1_confirmation_proto_goTypes = []any{
 	(*ReadLearnerLogResponse)(nil),   // 7: lagbound.peer.v1.ReadLearnerLogResponse
 	(*WaiveWitnessesRequest)(nil),    // 8: lagbound.peer.v1.WaiveWitnessesRequest
 	(*WaiveWitnessesResponse)(nil),   // 9: lagbound.peer.v1.WaiveWitnessesResponse
-	nil,                              // 10: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
+	(*CompareStampRequest)(nil),      // 10: lagbound.peer.v1.CompareStampRequest
+	(*CompareStampResponse)(nil),     // 11: lagbound.peer.v1.CompareStampResponse
+	nil,                              // 12: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
 }
 var file_lagbound_peer_v1_confirmation_proto_depIdxs = []int32{
 	0,  // 0: lagbound.peer.v1.StoreEpochRequest.stamp:type_name -> lagbound.peer.v1.LogStamp
 	0,  // 1: lagbound.peer.v1.StoreEpochRequest.expected:type_name -> lagbound.peer.v1.LogStamp
 	0,  // 2: lagbound.peer.v1.StoreEpochResponse.witnessed:type_name -> lagbound.peer.v1.LogStamp
-	10, // 3: lagbound.peer.v1.StoreEpochResponse.last_entry_by_group:type_name -> lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
+	12, // 3: lagbound.peer.v1.StoreEpochResponse.last_entry_by_group:type_name -> lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry
 	1,  // 4: lagbound.peer.v1.CommitEmptyEntryResponse.applied:type_name -> lagbound.peer.v1.LogPosition
-	1,  // 5: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry.value:type_name -> lagbound.peer.v1.LogPosition
-	2,  // 6: lagbound.peer.v1.Confirmation.StoreEpoch:input_type -> lagbound.peer.v1.StoreEpochRequest
-	4,  // 7: lagbound.peer.v1.Confirmation.CommitEmptyEntry:input_type -> lagbound.peer.v1.CommitEmptyEntryRequest
-	6,  // 8: lagbound.peer.v1.Confirmation.ReadLearnerLog:input_type -> lagbound.peer.v1.ReadLearnerLogRequest
-	8,  // 9: lagbound.peer.v1.Confirmation.WaiveWitnesses:input_type -> lagbound.peer.v1.WaiveWitnessesRequest
-	3,  // 10: lagbound.peer.v1.Confirmation.StoreEpoch:output_type -> lagbound.peer.v1.StoreEpochResponse
-	5,  // 11: lagbound.peer.v1.Confirmation.CommitEmptyEntry:output_type -> lagbound.peer.v1.CommitEmptyEntryResponse
-	7,  // 12: lagbound.peer.v1.Confirmation.ReadLearnerLog:output_type -> lagbound.peer.v1.ReadLearnerLogResponse
-	9,  // 13: lagbound.peer.v1.Confirmation.WaiveWitnesses:output_type -> lagbound.peer.v1.WaiveWitnessesResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0,  // 5: lagbound.peer.v1.CompareStampRequest.witnessed:type_name -> lagbound.peer.v1.LogStamp
+	1,  // 6: lagbound.peer.v1.StoreEpochResponse.LastEntryByGroupEntry.value:type_name -> lagbound.peer.v1.LogPosition
+	2,  // 7: lagbound.peer.v1.Confirmation.StoreEpoch:input_type -> lagbound.peer.v1.StoreEpochRequest
+	4,  // 8: lagbound.peer.v1.Confirmation.CommitEmptyEntry:input_type -> lagbound.peer.v1.CommitEmptyEntryRequest
+	6,  // 9: lagbound.peer.v1.Confirmation.ReadLearnerLog:input_type -> lagbound.peer.v1.ReadLearnerLogRequest
+	8,  // 10: lagbound.peer.v1.Confirmation.WaiveWitnesses:input_type -> lagbound.peer.v1.WaiveWitnessesRequest
+	10, // 11: lagbound.peer.v1.Confirmation.CompareStamp:input_type -> lagbound.peer.v1.CompareStampRequest
+	3,  // 12: lagbound.peer.v1.Confirmation.StoreEpoch:output_type -> lagbound.peer.v1.StoreEpochResponse
+	5,  // 13: lagbound.peer.v1.Confirmation.CommitEmptyEntry:output_type -> lagbound.peer.v1.CommitEmptyEntryResponse
+	7,  // 14: lagbound.peer.v1.Confirmation.ReadLearnerLog:output_type -> lagbound.peer.v1.ReadLearnerLogResponse
+	9,  // 15: lagbound.peer.v1.Confirmation.WaiveWitnesses:output_type -> lagbound.peer.v1.WaiveWitnessesResponse
+	11, // 16: lagbound.peer.v1.Confirmation.CompareStamp:output_type -> lagbound.peer.v1.CompareStampResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_lagbound_peer_v1_confirmation_proto_init() }
@@ -646,7 +795,7 @@ func file_lagbound_peer_v1_confirmation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lagbound_peer_v1_confirmation_proto_rawDesc), len(file_lagbound_peer_v1_confirmation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Confirmation_CommitEmptyEntry_FullMethodName = "/lagbound.peer.v1.Confirmation/CommitEmptyEntry"
 	Confirmation_ReadLearnerLog_FullMethodName   = "/lagbound.peer.v1.Confirmation/ReadLearnerLog"
 	Confirmation_WaiveWitnesses_FullMethodName   = "/lagbound.peer.v1.Confirmation/WaiveWitnesses"
+	Confirmation_CompareStamp_FullMethodName     = "/lagbound.peer.v1.Confirmation/CompareStamp"
 )
 
 // ConfirmationClient is the client API for Confirmation service.
@@ -39,6 +40,9 @@ type ConfirmationClient interface {
 	ReadLearnerLog(ctx context.Context, in *ReadLearnerLogRequest, opts ...grpc.CallOption) (*ReadLearnerLogResponse, error)
 	// WaiveWitnesses lets the node's running process take part without the answers of some nodes.
 	WaiveWitnesses(ctx context.Context, in *WaiveWitnessesRequest, opts ...grpc.CallOption) (*WaiveWitnessesResponse, error)
+	// CompareStamp stops a node that has waived a witness, if its log lacks the stamp that the caller has witnessed.
+	// Release 0.6.0 answers UNIMPLEMENTED, and fails at a handshake with such a caller instead.
+	CompareStamp(ctx context.Context, in *CompareStampRequest, opts ...grpc.CallOption) (*CompareStampResponse, error)
 }
 
 type confirmationClient struct {
@@ -89,6 +93,16 @@ func (c *confirmationClient) WaiveWitnesses(ctx context.Context, in *WaiveWitnes
 	return out, nil
 }
 
+func (c *confirmationClient) CompareStamp(ctx context.Context, in *CompareStampRequest, opts ...grpc.CallOption) (*CompareStampResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompareStampResponse)
+	err := c.cc.Invoke(ctx, Confirmation_CompareStamp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ConfirmationServer is the server API for Confirmation service.
 // All implementations must embed UnimplementedConfirmationServer
 // for forward compatibility.
@@ -103,6 +117,9 @@ type ConfirmationServer interface {
 	ReadLearnerLog(context.Context, *ReadLearnerLogRequest) (*ReadLearnerLogResponse, error)
 	// WaiveWitnesses lets the node's running process take part without the answers of some nodes.
 	WaiveWitnesses(context.Context, *WaiveWitnessesRequest) (*WaiveWitnessesResponse, error)
+	// CompareStamp stops a node that has waived a witness, if its log lacks the stamp that the caller has witnessed.
+	// Release 0.6.0 answers UNIMPLEMENTED, and fails at a handshake with such a caller instead.
+	CompareStamp(context.Context, *CompareStampRequest) (*CompareStampResponse, error)
 	mustEmbedUnimplementedConfirmationServer()
 }
 
@@ -124,6 +141,9 @@ func (UnimplementedConfirmationServer) ReadLearnerLog(context.Context, *ReadLear
 }
 func (UnimplementedConfirmationServer) WaiveWitnesses(context.Context, *WaiveWitnessesRequest) (*WaiveWitnessesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaiveWitnesses not implemented")
+}
+func (UnimplementedConfirmationServer) CompareStamp(context.Context, *CompareStampRequest) (*CompareStampResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareStamp not implemented")
 }
 func (UnimplementedConfirmationServer) mustEmbedUnimplementedConfirmationServer() {}
 func (UnimplementedConfirmationServer) testEmbeddedByValue()                      {}
@@ -218,6 +238,24 @@ func _Confirmation_WaiveWitnesses_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Confirmation_CompareStamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareStampRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ConfirmationServer).CompareStamp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Confirmation_CompareStamp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ConfirmationServer).CompareStamp(ctx, req.(*CompareStampRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Confirmation_ServiceDesc is the grpc.ServiceDesc for Confirmation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +278,10 @@ var Confirmation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaiveWitnesses",
 			Handler:    _Confirmation_WaiveWitnesses_Handler,
+		},
+		{
+			MethodName: "CompareStamp",
+			Handler:    _Confirmation_CompareStamp_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

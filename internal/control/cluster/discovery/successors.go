@@ -11,6 +11,7 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster/identity"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
+	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
 const (
@@ -79,6 +80,12 @@ func (d *Discoverer) MayHaveSuccessor(ctx context.Context, addresses []string) b
 		}
 	}
 	return len(unanswered) > 0
+}
+
+// MayBeRunning reports whether node answers at address in any incarnation, or a process there has not answered.
+func (d *Discoverer) MayBeRunning(ctx context.Context, node transport.NodeID, address string) bool {
+	peers, unanswered := callGuards(ctx, []string{address}, d.identifyNode)
+	return peers[address].NodeID == node || len(unanswered) > 0
 }
 
 func (d *Discoverer) identifyNode(ctx context.Context, address string) (identity.Identity, error) {
