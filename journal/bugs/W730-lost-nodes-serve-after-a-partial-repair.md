@@ -13,4 +13,4 @@ they returned 4 of 24 deleted records, and acknowledged writes to them.
 
 **Cost.** If the silent members may have every key, the shards that have moved away from them now wait like their other shards.
 
-**What remains.** Before an upgrade is finalized, the metadata has no former replicas. A partly replaced member then counts only while one of its replicas is moving.
+[W731](W731-decommission-hides-a-survivor.md#before-the-finalization) extends this to the time before an upgrade is finalized.

@@ -78,10 +78,16 @@ func TestConfirmationEndsTheProofOfARollback(t *testing.T) {
 func startClusterWithReplacedMember(t *testing.T) (*testCluster, []*localcluster.Node) {
 	c := startCluster(t, localcluster.Config{NodeCount: 3, Arguments: []string{"--replace-after", "5s"}})
 	c.putRecords("a", 10)
+	return c, c.replaceFirstNodeWithSpare()
+}
+
+// replaceFirstNodeWithSpare kills n1, and returns the running nodes. c must have 10 records.
+func (c *testCluster) replaceFirstNodeWithSpare() []*localcluster.Node {
+	t := c.t
 	c.requireHealthy(10)
 	spare, err := c.AddNode()
 	require.NoError(t, err)
-	spare.Arguments = append(spare.Arguments, "--spare")
+	spare.Binary, spare.Arguments = c.nodes[0].Binary, append(slices.Clone(c.nodes[0].Arguments), "--spare")
 	startNodes(t, spare)
 	waitUntilNodesAreReady(t, spare)
 	survivor, lost := c.nodes[0], append(slices.Clone(c.nodes[1:]), spare)
@@ -92,7 +98,7 @@ func startClusterWithReplacedMember(t *testing.T) (*testCluster, []*localcluster
 	})
 	survivor.Kill()
 	waitUntilReplicasHaveMoved(t, survivor, lost)
-	return c, lost
+	return lost
 }
 
 func waitUntilReplicasHaveMoved(t *testing.T, stopped *localcluster.Node, running []*localcluster.Node) {
@@ -162,6 +168,24 @@ func TestRebootAwaitsNoReplacedMemberThatHadOnlySomeKeys(t *testing.T) {
 func TestLostNodesAwaitASurvivorThatWasASpare(t *testing.T) {
 	t.Parallel()
 	c, running := startClusterWithReplacedMember(t)
+	c.requireWaitForFormerSpare(running)
+}
+
+// W731
+func TestLostNodesAwaitASurvivorThatWasASpareBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	c := startStoppedRelease(t, getPreviousBinary(t))
+	for _, process := range c.nodes {
+		process.Binary = newCluster(t, localcluster.Config{NodeCount: 1}).nodes[0].Binary
+		process.Arguments = append(process.Arguments, "--replace-after", "5s", "--postpone-finalization")
+	}
+	startNodes(t, c.nodes...)
+	c.requireWaitForFormerSpare(c.replaceFirstNodeWithSpare())
+}
+
+// requireWaitForFormerSpare moves the replicas of the spare in running back to n1, and then recovers from that spare.
+func (c *testCluster) requireWaitForFormerSpare(running []*localcluster.Node) {
+	t := c.t
 	survivor, lost := running[2], []*localcluster.Node{c.nodes[0], running[0], running[1]}
 	startNodes(t, lost[0])
 	waitUntilNodesAreReady(t, lost[0])

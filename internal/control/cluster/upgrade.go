@@ -24,7 +24,8 @@ func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
 		if state.IsFinalized() {
 			return nil
 		}
-		if err := checkFinalizable(state.DescribePendingUpgrade(m.CollectReports(ctx))); err != nil {
+		reports := m.CollectReports(ctx)
+		if err := checkFinalizable(state.DescribePendingUpgrade(reports)); err != nil {
 			return err
 		}
 		// The update commits only if state is still the newest, and so no other node has joined.
@@ -33,6 +34,7 @@ func (m *Manager) FinalizeUpgrade(ctx context.Context) error {
 		}
 		failpoint.Reach("cluster/finalization-prepared")
 		state.ClusterVersion = version.Current
+		state.ObserveFormerReplicas(reports)
 		return nil
 	})
 	if err == nil {

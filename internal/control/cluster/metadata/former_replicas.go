@@ -122,7 +122,11 @@ func (s *State) GetStoredKeyFractions() map[transport.NodeID]float64 {
 
 // ListReplacedMembers returns the members that can take part in a recovery of a group in which they do not vote.
 // Those have replicas that are assigned elsewhere, or may not know that other nodes have left.
+// Until the upgrade is finalized, nothing records former replicas, so any member may have some.
 func (s *State) ListReplacedMembers() (nodes []transport.NodeID) {
+	if !s.IsActive(version.FormerReplicas) {
+		return ListNodeIDs(s.ListNonVacantNodes())
+	}
 	isTarget, isLeaving := map[transport.NodeID]bool{}, map[transport.NodeID]bool{}
 	for _, group := range s.ListGroups() {
 		for _, id := range group.listHolders() {

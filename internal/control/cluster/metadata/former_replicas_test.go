@@ -82,6 +82,15 @@ func TestStoredKeyFractionsAreUnknownBeforeTheFinalization(t *testing.T) {
 	require.Nil(t, state.GetStoredKeyFractions())
 }
 
+// W731: node 1 may have had the second half too, and the spare may have had both.
+func TestEveryMemberMayBeReplacedBeforeTheFinalization(t *testing.T) {
+	halves := record.FullRange.Divide(2)
+	state := &State{ClusterVersion: version.Previous, Nodes: []Node{{ID: 1}, {ID: 2}, {ID: 3, IsSpare: true}}, Shards: []Shard{
+		{Range: halves[0], Target: []transport.NodeID{1}}, {Range: halves[1], Target: []transport.NodeID{2}},
+	}}
+	require.Equal(t, []transport.NodeID{1, 2, 3}, state.ListReplacedMembers())
+}
+
 // W730
 func TestMemberIsReplacedFromTheMoveOfItsFirstReplica(t *testing.T) {
 	halves, former, next := record.FullRange.Divide(2), []transport.NodeID{1, 2}, []transport.NodeID{2, 3}
