@@ -63,7 +63,7 @@ That points to the processor time of transfers and index builds, and not to the 
 ## What is left
 
 A replica that is replaced on its own node, because it diverged or its disk is full, is demoted first. Its shard has two voters until the new replica has caught up ([H1002](bugs/H1002-two-voters-while-a-replica-is-copied-again.md)).
-[H1000](bugs/H1000-zone-loss-during-a-move-before-finalization.md) and [H1001](bugs/H1001-zone-loss-with-four-metadata-voters.md) are the two other gaps.
+[H1000](bugs/H1000-zone-loss-during-a-move-before-finalization.md) is the other gap, and [H1001](bugs/H1001-zone-loss-with-four-metadata-voters.md) was a third.
 
 The metadata group of a cluster that shrinks to two nodes ends with one voter. An older lead said that it loses its majority if that voter fails before the last demotion.
 It does so after that demotion too, so no order of the steps helps.

@@ -742,7 +742,7 @@
 - [R889: a burst of writes gets reads refused (reduced, still open)](R889-write-burst-gets-reads-refused.md)
 - [H980: a purge with a large filter deadlocked all shards on a disk that root had filled](H980-purge-deadlocks-on-root-filled-disk.md)
 - [H1000: before a finalization, the loss of a zone during a move stops a shard (open)](H1000-zone-loss-during-a-move-before-finalization.md)
-- [H1001: the loss of a zone stops a metadata group of four voters (open)](H1001-zone-loss-with-four-metadata-voters.md)
+- [H1001: the loss of a zone stops a metadata group of four voters](H1001-zone-loss-with-four-metadata-voters.md)
 - [H1002: a shard has two voters while a replica is copied again to its own node (open)](H1002-two-voters-while-a-replica-is-copied-again.md)
 - [R1004: slow syncs on a majority lower a shard's capacity (open)](R1004-slow-syncs-lower-capacity.md)
 - [R1005: the Go client sends its first write twice despite `DisableRetries` (open)](R1005-go-client-sends-first-write-twice.md)

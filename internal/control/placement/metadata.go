@@ -9,10 +9,17 @@ import (
 // the target loses the nodes that went down before they could vote, if ReplicaCount nodes remain in it.
 // It returns target while the next would include a node that MayBeHung: the group could come to need that node's vote.
 // It also does while the next would depend on one zone only because nodes are down.
+// A growth that a down node would stop at such voters is undone.
 func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 	p, next := newPlanner(c), c.PlaceMetadata(target)
+	canVote := func(id NodeID) bool { return p.nodesByID[id].isLive() || slices.Contains(voters, id) }
+	isKept := func(id NodeID) bool { return slices.Contains(target, id) && slices.Contains(next, id) }
+	if reachable := listMatches(target, canVote); len(reachable) < len(target) && countMatches(voters, isKept) == len(voters) {
+		if smaller := p.dropVoterOfVitalZone(reachable, voters); smaller != nil {
+			return smaller
+		}
+	}
 	if c.Stable && slices.ContainsFunc(voters, p.isDecommissioning) {
-		canVote := func(id NodeID) bool { return p.nodesByID[id].isLive() || slices.Contains(voters, id) }
 		if reachable := c.PlaceMetadata(listMatches(target, canVote)); len(reachable) >= c.ReplicaCount {
 			next = reachable
 		}
@@ -34,6 +41,22 @@ func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 		}
 	}
 	return next
+}
+
+// dropVoterOfVitalZone returns nodes without one, preferably one that is not in voters or is down. It returns
+// nil unless nodes depend on one zone, and the rest does not and has at least 3 and ReplicaCount elements.
+func (p *planner) dropVoterOfVitalZone(nodes, voters []NodeID) []NodeID {
+	if len(nodes) <= max(3, p.ReplicaCount) || p.findVitalZone(nodes) == "" {
+		return nil
+	}
+	candidates := listMatches(nodes, func(id NodeID) bool { return p.findVitalZone(excludeNode(nodes, id)) == "" })
+	if len(candidates) == 0 {
+		return nil
+	}
+	return excludeNode(nodes, slices.MinFunc(candidates, func(a, b NodeID) int {
+		return cmp.Or(compareBools(slices.Contains(voters, a), slices.Contains(voters, b)),
+			compareBools(p.nodesByID[a].isLive(), p.nodesByID[b].isLive()))
+	}))
 }
 
 // PlaceMetadata returns the voters of the metadata group: 1 below three nodes,

@@ -120,6 +120,26 @@ func TestMetadataGroupDoesNotGrowIntoOneZoneWhileANodeIsDown(t *testing.T) {
 	require.Len(t, s.PlanMetadata(metadata, metadata), 5)
 }
 
+// H1001
+func TestMetadataGroupReturnsToThreeVotersWhileItsFifthNodeIsDown(t *testing.T) {
+	s := newSimulation(t, 1, threeZones, 5, 3).initialize(5, 1000)
+	three, four, five := []NodeID{1, 2, 3}, []NodeID{1, 2, 3, 4}, []NodeID{1, 2, 3, 4, 5}
+	s.findNode(5).Downtime = time.Second
+	require.Equal(t, three, s.PlanMetadata(five, three))
+	require.Equal(t, five, s.PlanMetadata(five, five), "a voter stays")
+
+	target := s.PlanMetadata(five, four)
+	require.Len(t, target, 3)
+	require.Subset(t, target, []NodeID{2, 3})
+	require.Equal(t, target, s.PlanMetadata(target, four))
+	require.Equal(t, target, s.PlanMetadata(target, target))
+
+	s.findNode(1).Downtime = time.Second
+	require.Equal(t, []NodeID{2, 3, 4}, s.PlanMetadata(five, four))
+	s.findNode(1).Downtime, s.findNode(5).Downtime = 0, 0
+	require.Equal(t, five, s.PlanMetadata(three, three))
+}
+
 func TestRepairStopsAtTheSafeFill(t *testing.T) {
 	for _, zones := range [][]string{nil, threeZones} {
 		s := newSimulation(t, 1, zones, 6, 3).initialize(6, 2*0.7*testCapacity)
