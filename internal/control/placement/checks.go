@@ -100,6 +100,7 @@ func (c *Cluster) GetWarnings() []string {
 	warnings = p.appendVitalZones(warnings)
 	warnings = appendWarning(warnings, "nodes that are down", down)
 	warnings = p.appendWaitingRepairs(warnings)
+	warnings = appendWarning(warnings, "nodes that get replicas only once the upgrade is finalized", p.listWaitingNodes())
 	warnings = appendWarning(warnings, "nodes at the limit of their memory or disk", full)
 	return appendWarning(warnings, "no room to re-create the replicas of these nodes elsewhere", p.listIrreplaceableNodes())
 }
@@ -149,6 +150,17 @@ func (p *planner) appendWaitingRepairs(warnings []string) []string {
 	return appendWarning(warnings, fmt.Sprintf("repairs wait for room, because no node in a suitable zone has the disk space "+
 		"and would stay below %.0f%% of its capacity and processors; add nodes, or start or decommission these",
 		100*repairFillLimit), blocked)
+}
+
+// listWaitingNodes names the live nodes without a replica, to which mustAwaitJointChanges postpones every move.
+func (p *planner) listWaitingNodes() (names []string) {
+	for _, node := range p.eligible {
+		mayMove := func(shard Shard) bool { return !p.mustAwaitJointChanges(shard.Target, node.ID) }
+		if node.isLive() && p.usage[node.ID].fraction == 0 && len(p.Shards) > 0 && !slices.ContainsFunc(p.Shards, mayMove) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // listIrreplaceableNodes names the nodes whose replicas would not fit on the

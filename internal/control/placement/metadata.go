@@ -8,7 +8,7 @@ import (
 // PlanMetadata returns the next target of the metadata group. While one of its voters is decommissioning,
 // the target loses the nodes that went down before they could vote, if ReplicaCount nodes remain in it.
 // It returns target while the next would include a node that MayBeHung: the group could come to need that node's vote.
-// It also does while the next would depend on one zone only because nodes are down.
+// It also does while the next would depend on one zone only because nodes are down, or would during a change that no node needs.
 // A growth that a down node would stop at such voters is undone.
 func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 	p, next := newPlanner(c), c.PlaceMetadata(target)
@@ -25,6 +25,10 @@ func (c *Cluster) PlanMetadata(target, voters []NodeID) []NodeID {
 		}
 	}
 	if slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.MayBeHung && slices.Contains(next, node.ID) }) {
+		return target
+	}
+	mustAwait := func(id NodeID) bool { return !slices.Contains(target, id) && p.mustAwaitJointChanges(target, id) }
+	if len(target) >= c.ReplicaCount && countMatches(target, p.isEligible) == len(target) && slices.ContainsFunc(next, mustAwait) {
 		return target
 	}
 	givesUpZone := func(id NodeID) bool { return p.isDecommissioning(id) && !p.nodesByID[id].KeepsZones }

@@ -57,7 +57,8 @@ func (p *planner) balanceReplicas() {
 				continue
 			}
 			source, destination := p.findBalancingMove(shard, isAway)
-			if source != nil && !destination.MayBeHung && p.canStartMove(shard, destination) {
+			if source != nil && !destination.MayBeHung && p.canStartMove(shard, destination) &&
+				!p.mustAwaitJointChanges(shard.Target, destination.ID) {
 				p.moveReplica(shard, source.ID, destination)
 			}
 		}

@@ -142,6 +142,8 @@ type Cluster struct {
 	// Stable says that no node has joined, failed or returned recently.
 	// Balancing waits for it; repairs and draining do not.
 	Stable bool
+	// LacksJointChanges means that a group promotes a new voter before it demotes the former one.
+	LacksJointChanges bool
 }
 
 // Plan takes the next steps toward a fully replicated and balanced cluster. It

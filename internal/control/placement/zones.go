@@ -93,3 +93,9 @@ func (p *planner) findVitalZone(nodes []NodeID) string {
 	}
 	return ""
 }
+
+// mustAwaitJointChanges reports whether voters outlast the loss of any zone, and would not directly after the promotion
+// of added. Only a move that repairs or drains a node starts then.
+func (p *planner) mustAwaitJointChanges(voters []NodeID, added NodeID) bool {
+	return p.LacksJointChanges && p.findVitalZone(voters) == "" && p.findVitalZone(append(slices.Clone(voters), added)) != ""
+}

@@ -140,6 +140,29 @@ func TestMetadataGroupReturnsToThreeVotersWhileItsFifthNodeIsDown(t *testing.T) 
 	require.Equal(t, five, s.PlanMetadata(three, three))
 }
 
+// H1000
+func TestOnlyRepairsPassThroughAVitalZoneWithoutJointChanges(t *testing.T) {
+	metadata := []NodeID{1, 2, 3}
+	for _, zones := range [][]string{nil, threeZones} {
+		s := newSimulation(t, 1, zones, 3, 3).initialize(12, 1000)
+		s.LacksJointChanges = true
+		s.addNodes(3, zones)
+		s.converge()
+		require.Equal(t, zones != nil, len(s.listShardsOn(4)) == 0)
+		require.Equal(t, zones != nil, len(s.PlanMetadata(metadata, metadata)) == 3)
+		require.Equal(t, zones != nil, strings.Contains(s.joinWarnings(), "once the upgrade is finalized: n4, n5, n6"))
+
+		s.findNode(2).Downtime = time.Hour
+		s.converge()
+		require.Empty(t, s.listShardsOn(2))
+		require.NotContains(t, s.PlanMetadata(metadata, metadata), NodeID(2))
+
+		s.LacksJointChanges = false
+		s.converge()
+		require.NotEmpty(t, s.listShardsOn(4))
+	}
+}
+
 func TestRepairStopsAtTheSafeFill(t *testing.T) {
 	for _, zones := range [][]string{nil, threeZones} {
 		s := newSimulation(t, 1, zones, 6, 3).initialize(6, 2*0.7*testCapacity)

@@ -1,4 +1,4 @@
-"""Before an upgrade is finalized, the loss of one of three zones stops a shard that is moving a replica in that zone.
+"""Before an upgrade is finalized, the loss of one of three zones stops a shard while a node there is decommissioned.
 
 --control finalizes the upgrade first."""
 # Needs idle cores.
@@ -6,6 +6,7 @@
 
 import os
 import sys
+import threading
 
 from cluster import BASE_PORT, SETUP_TIMEOUT, Cluster
 from support import IS_CONTROL, report_verdict, run_until_success, wait_until, write_all
@@ -33,6 +34,8 @@ def run_trial() -> list[str]:
         write_all(cluster, [{"op": "put", "id": f"m{i}"} for i in range(500)])
         log.seek(0, os.SEEK_END)
         cluster.start_node(ADDED_INDEX)
+        assert cluster.wait_until_ready(SETUP_TIMEOUT), "the added node is not ready"
+        threading.Thread(target=lambda: cluster.run_command("decommission", "n0", index=1), daemon=True).start()
 
         def has_logged_four_voters() -> bool:
             return any(line.count("Learner:false") > 3 and "group=0 " not in line for line in log)
