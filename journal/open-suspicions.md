@@ -58,7 +58,7 @@ These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
 | CON-1, CON-4 | Every index has a change within 5 s, and a lagging replica catches up. | [K40](bugs/K40-slow-replica-lags.md). | its script |
 | CON-3 | Deletes work on a full disk. | They get `UNAVAILABLE` while a program that retries without a pause keeps a majority below half of its reserve. | [its script](bugs/K48-disk-limits.md) |
 | CON-5 | Indexing slows no writes, and a burst starves no queries. | Admission delays writes, and [R889](bugs/R889-write-burst-gets-reads-refused.md). | its script |
-| CON-7 | Answers are right with a damaged minority. | A replica that diverges answers until the next comparison of digests, which is made every second. | stated |
+| CON-7 | Answers are right with a damaged minority. | [CON-7](bugs/CON-7-diverged-replica-answers-until-the-comparison.md). | observed |
 | CON-18 | A node that returns within `--replace-after` fetches only the missed log. | It needs a snapshot if that log has exceeded its share of memory. | stated |
 | CON-20 | Each class of search has a recall of 0.95. | K21. | stated |
 | CON-21 | `tombstone_count` reaches 0 within 30 s at a million records. | P5 has no time limit. One node took about 1 s after a purge of all its 1,000,000 records of 2 dimensions. | one run |

@@ -69,7 +69,7 @@ No system can then keep every answer right for a client that talks to one node. 
 after any comparison with its peers. The client receives the same bytes in both, so it accepts a wrong answer in one. Only a client that asks several nodes could tell, and a plain HTTP client does not.
 
 A system could narrow the fault, by reading each record from two replicas. That doubles the reads, and waits for the slower of two. Digests on the read barrier would not do, because a digest is
-computed at the commit, and is blind to a later change in memory. Neither was built. No script can show the fault, since no released program diverges on demand.
+computed at the commit, and is blind to a later change in memory. Neither was built. [CON-7](bugs/CON-7-diverged-replica-answers-until-the-comparison.md) has a measurement, and a script that shows the fault.
 
 ### U14: nodes give one record different scores just after writes
 

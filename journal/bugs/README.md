@@ -741,6 +741,7 @@
 - [R840: an overload of costly searches lowered the served rate, and got cheap ones refused](R840-costly-searches-waste-capacity.md)
 - [R889: a burst of writes gets reads refused (reduced, still open)](R889-write-burst-gets-reads-refused.md)
 - [H980: a purge with a large filter deadlocked all shards on a disk that root had filled](H980-purge-deadlocks-on-root-filled-disk.md)
+- [CON-7: a diverged replica answers until the next comparison of digests (open)](CON-7-diverged-replica-answers-until-the-comparison.md)
 - [H1000: before a finalization, the loss of a zone during a move stops a shard (open)](H1000-zone-loss-during-a-move-before-finalization.md)
 - [H1001: the loss of a zone stops a metadata group of four voters](H1001-zone-loss-with-four-metadata-voters.md)
 - [H1002: a shard has two voters while a replica is copied again to its own node (open)](H1002-two-voters-while-a-replica-is-copied-again.md)

@@ -1,4 +1,4 @@
-"""A TCP proxy that limits the rate at which a node receives from its peers, or delays their calls."""
+"""A TCP proxy that limits the rate at which a node receives from its peers, delays their calls, or alters bytes."""
 
 import queue
 import socket
@@ -19,6 +19,7 @@ class PeerProxy:
     def __init__(self, cluster: Cluster, index: int) -> None:
         self.bytes_per_second = 0  # The limit on each inbound connection, or 0 for none.
         self.delay_seconds = 0.0  # Applies to each direction.
+        self.replacement: tuple[bytes, bytes] | None = None  # The arguments of bytes.replace for each inbound chunk.
         self.target = ("127.0.0.1", cluster.base_port + 10 * index + 2)
         self.listener = socket.create_server(("127.0.0.1", cluster.base_port + 10 * index + PROXY_OFFSET))
         threading.Thread(target=self.accept_connections, daemon=True).start()
@@ -43,6 +44,8 @@ class PeerProxy:
             while chunk := source.recv(CHUNK_BYTES):
                 if is_inbound and (rate := self.bytes_per_second):
                     time.sleep(len(chunk) / rate)
+                if is_inbound and self.replacement:
+                    chunk = chunk.replace(*self.replacement)
                 chunks.put((time.monotonic() + self.delay_seconds, chunk))
         chunks.put(None)
 
