@@ -1,8 +1,8 @@
 """A node that release 0.6.0 has filled cannot rebuild its text index, so "25cm" still does not find "25㎝".
 
 --control upgrades a node with one record."""
-# Needs idle cores.
 
+# Deterministic.
 import os
 import random
 import sys
@@ -10,7 +10,7 @@ import sys
 from cluster import BASE_PORT, JSON, SETUP_TIMEOUT, Cluster
 from support import IS_CONTROL, report_verdict, wait_until, write_all, write_schema
 
-BATCH_SIZE, REBUILD_TIMEOUT = 100, 30
+BATCH_SIZE = 100
 WORDS = [f"w{i}" for i in range(100_000)]
 
 
@@ -19,7 +19,8 @@ def fill_cluster(cluster: Cluster) -> None:
     while not errors:
         texts = [" ".join(random.sample(WORDS, 200)) for _ in range(BATCH_SIZE)]
         errors = cluster.write_operations(
-            [{"op": "put", "id": random.randbytes(8).hex(), "fields": {"title": text}} for text in texts]
+            [{"op": "put", "id": random.randbytes(8).hex(), "fields": {"title": text}} for text in texts],
+            timeout=SETUP_TIMEOUT,
         )
     assert errors[0]["code"] == "CAPACITY_EXCEEDED", errors[0]
 
@@ -29,6 +30,10 @@ def count_matches(cluster: Cluster) -> int | None:
     status, body = cluster.send_request("POST", "/v1/count", {"filter": {"$text": text}})
     assert status != 400, body
     return body.get("count")
+
+
+def is_rebuild_suspended(cluster: Cluster) -> bool:
+    return any("free index memory" in warning for warning in cluster.get_status().get("warnings", []))
 
 
 if __name__ == "__main__":
@@ -41,6 +46,9 @@ if __name__ == "__main__":
         cluster.binary = sys.argv[1]
         cluster.start_node(0)
         assert cluster.wait_until_ready(SETUP_TIMEOUT), "n0 is not ready after its upgrade"
-        count = wait_until(lambda: count_matches(cluster), REBUILD_TIMEOUT) or count_matches(cluster)
-    assert count is not None, "the count failed"
+        has_ended = wait_until(lambda: count_matches(cluster) or is_rebuild_suspended(cluster), SETUP_TIMEOUT)
+        assert has_ended, f"the rebuild is neither complete nor suspended after {SETUP_TIMEOUT} s"
+        counts = wait_until(lambda: {count_matches(cluster)} - {None}, SETUP_TIMEOUT)
+    assert counts, "the count failed"
+    count = counts.pop()
     report_verdict(count == 0, f"after the upgrade, 25cm matches {count} records")
