@@ -11,4 +11,4 @@ A lack of memory turns the provisional fields into a suspended backfill. A check
 
 **Tests.** `TestMissedAddStaysSuspendableUntilTheNodeHasCaughtUp`.
 
-**Cost.** The metadata has `add_counts`, for adds after the upgrade is finalized. A node that restarts twice before it has caught up may repeat a backfill.
+**Cost.** The metadata has `add_counts`, which [0.6.0 does not keep](H1042-index-added-again-before-finalization.md). A node that restarts twice before it has caught up may repeat a backfill.

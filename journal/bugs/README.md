@@ -639,6 +639,7 @@
 - [H365: one update that cleared a text field stopped a cluster at 70% of its capacity](H365-clearing-a-text-field-fills-every-index.md)
 - [H380: on a default ext4, a program of root made the reserve useless](H380-root-program-defeats-disk-reserve.md)
 - [H386: a disk without free inodes drained the reserve unnoticed](H386-exhausted-inodes-drain-reserve.md)
+- [H1042: a node that missed the drop and the second add of an index before the finalization is not ready](H1042-index-added-again-before-finalization.md)
 - [H540: a node that missed the drop and the second add of an index did not become ready](H540-readded-index-keeps-node-unready.md)
 - [H600: damage that `verify` did not read stopped a later repair](H600-damage-that-verify-misses-stops-a-repair.md)
 - [H671: a restart cost a full node its text index](H671-restart-costs-a-full-node-its-text-index.md)

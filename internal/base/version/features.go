@@ -45,9 +45,6 @@ var (
 	// TooSlowNodes records the nodes whose replicas are re-created because they cannot catch up.
 	TooSlowNodes = Feature{"the replacement of a node that cannot catch up", Current}
 
-	// AddCounts tells a node that an index was dropped and added again.
-	AddCounts = Feature{"counts of repeated indexes", Current}
-
 	// ResultTables stages a snapshot's saved results and delete markers as tables, which its install does not copy.
 	ResultTables = Feature{"staged tables of saved results", Current}
 )

@@ -89,15 +89,21 @@ func (m *Manager) AddIndex(ctx context.Context, name, typeName string) error {
 		if err := m.checkBuildLimit(ctx, state); err != nil {
 			return err
 		}
-		if wasDeclared && state.CheckActive(version.AddCounts) == nil {
-			counts := map[record.FieldID]uint32{}
-			maps.Copy(counts, schema.AddCounts)
-			counts[field.ID]++
-			schema.AddCounts = counts
-		}
-		schema.Building, schema.Dropped = record.NewFieldSet(field.ID), schema.Dropped&^record.NewFieldSet(field.ID)
+		startFieldBuild(state, field.ID)
 		return m.checkMemory(ctx, state, field)
 	})
+}
+
+// startFieldBuild counts a repeated add also before an upgrade is finalized. Release 0.6.0 only drops the counts.
+func startFieldBuild(state *metadata.State, id record.FieldID) {
+	schema := state.Schema
+	if schema.Dropped.Contains(id) {
+		counts := map[record.FieldID]uint32{}
+		maps.Copy(counts, schema.AddCounts)
+		counts[id]++
+		schema.AddCounts = counts
+	}
+	schema.Building, schema.Dropped = record.NewFieldSet(id), schema.Dropped&^record.NewFieldSet(id)
 }
 
 // declareField returns the field called name, which it adds to schema if necessary.
