@@ -634,6 +634,7 @@
 - [Japanese and Korean suggestions stopped at two characters](japanese-and-korean-suggestions.md)
 - [A repeated `fork` reported success, or an unknown outcome, wrongly](repeated-fork.md)
 - [H343: on a full node, the drop of a text field freed nothing, and started a build that never ended](H343-text-drop-frees-no-memory.md)
+- [H710: the backup of a node that 0.6.0 has filled with grouped texts does not fit an equal node](H710-old-backup-of-grouped-texts-exceeds-equal-node.md)
 - [H347: a node below its capacity could not rebuild its text index or restore its backup](H347-text-index-does-not-fit-after-rebuild.md)
 - [H364: a repair failed at 70% of the capacity](H364-text-index-does-not-fit-after-repair.md)
 - [H365: one update that cleared a text field stopped a cluster at 70% of its capacity](H365-clearing-a-text-field-fills-every-index.md)

@@ -11,3 +11,22 @@
 **Test.** `TestTermsWithoutALanguage`, and `TestCharactersHaveTheTermsOfTheirUnicodeMappings` on `UnicodeData.txt`.
 
 **What remains.** A full node cannot rebuild an index of 0.6.0, as `w533_full_node_keeps_old_text_rules.py` shows.
+
+**A second attempt** asked what a node could do if it released the old index first. Release 0.6.0 filled a node of 128 MiB with texts from WANDS. After the upgrade, `index drop` and `index add` replaced the index.
+Each case ran once, on 3 cores of a busy AMD EPYC.
+
+| language | records | free memory that a rebuild beside the old index needs | after the release of the old index |
+|---|---|---|---|
+| none | 41,149 | 19.3 MB | The new one answered after 1.8 s. |
+| `en` | 44,939 | 23.4 MB | `index add` had not finished after about 10 minutes, so there was no text index. |
+
+With a language, the word terms make the new index [a quarter larger](../words-in-the-text-index.md). A full node then has no room for it in any order of steps, and releasing the old index trades a few misses for all text searches.
+These designs remain for an index that fits. None was built.
+
+| design | why not |
+|---|---|
+| One replica after another, while the others answer | All nodes must use one analyzer at a time. Of three replicas, either the old index just before the switch or the new one just after it has only one. The failure of that node stops text searches, and a single replica stops them anyway. |
+| One range of keys after another | Each query, cursor and set of statistics would need both analyzers, and the coordinator would have to know which one ranked a candidate. |
+| In place, as for a dropped field | Until a row is converted, it misses queries that both analyzers answer, such as an Arabic word typed with its vowel marks. Avoiding that takes a third analyzer with the terms of both, two switches in the metadata, and the state of the conversion in checkpoints. |
+
+The last is the one to try. Without word terms it needs almost no memory, and would fix everything but prefixes and suggestions.

@@ -27,5 +27,17 @@ In the order 2, 1 it has none, because a skipped write changes nothing.
 
 None of these was built. The last is the one to try if skipped writes may ever have effects.
 
+**A second attempt** gave each embedding an owner: a put with a source version removes an omitted embedding only if such a put had written it. Those from patches stay, which answers the first objection in the table.
+A model of one record tried each rule on all 360 histories of two to five puts with the image, puts without it and deletes, in all 31,284 orders.
+
+| rule | histories whose result depends on the order | orders that do not end in the source's state | orders that keep a deleted row's image |
+|---|---|---|---|
+| A put keeps what it omits, as now | 90 | 3,238 | 576 |
+| A late delete removes an older embedding | 58 | 2,662 | 0 |
+| An owner for each embedding | 0 | 0 | 0 |
+
+The owner converges, but it decides the two puts above for the source. In step 2 of a change of model, the older writer then erases what the newer one has sent, and after step 4 so does a rollback of the writer.
+The guide promises that it erases none, so the rule would lose data of programs that follow it. It was not built in the product. It would be right as a setting of the embedding, with a bit for each one in records and backups.
+
 **What works.** A put that names each embedding, with `null` or `clear_embedding` for an absent one, is unambiguous. The guide now says so.
 `TestPutsThatNameEveryEmbeddingConvergeInAnyOrder` checks it for 1,200 shuffled events. `w603_reordered_puts_keep_an_embedding.py` is the expected failure.
