@@ -758,6 +758,7 @@
 - [R1023: delete markers do not expire below half of the reserve (open)](R1023-markers-do-not-expire-on-a-full-disk.md)
 - [H1009: deletes stop after a program of root has filled the disk (open)](H1009-root-program-leaves-no-space-for-deletes.md)
 - [U57: writes are slower while nodes are added (open)](U57-added-nodes-slow-writes.md)
+- [H1106: the drop of a text field let the new text index pass a full node that was down](H1106-text-field-drop-removes-the-guard.md)
 - [H981: after a restore, an unfinished change of the language passed a node that was down](H981-restored-language-change-passes-a-down-node.md)
 - [H982: on a disk that root had filled, the term statistics stopped all deletes](H982-term-statistics-stop-deletes.md)
 - [B853: on a starved node, a flood of refused calls accumulated outside every budget](B853-refused-calls-accumulate.md)

@@ -62,6 +62,7 @@ func (m *Manager) updateSchema(ctx context.Context, change func(context.Context,
 	_, err := m.cluster.Update(ctx, func(state *metadata.State) error {
 		previous := *state.Clone().Schema
 		err := change(ctx, state)
+		inheritTextGuard(state, &previous)
 		if !reflect.DeepEqual(*state.Schema, previous) {
 			state.Schema.Version++
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
+	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
 
 func TestRepeatedAddIsCountedBeforeTheFinalization(t *testing.T) {
@@ -17,4 +18,23 @@ func TestRepeatedAddIsCountedBeforeTheFinalization(t *testing.T) {
 	startFieldBuild(state, 1)
 	require.Equal(t, map[record.FieldID]uint32{1: 1}, state.Schema.AddCounts)
 	require.Zero(t, state.Schema.Dropped)
+}
+
+func TestReplacementInheritsTheGuardOfTheOneThatItSupersedes(t *testing.T) {
+	for _, isGuarded := range []bool{false, true} {
+		schema := &record.Schema{}
+		require.NoError(t, schema.AddField("title", "text"))
+		require.NoError(t, schema.AddField("note", "text"))
+		require.NoError(t, textschema.InitializeIndex(schema, version.Previous))
+		state := &metadata.State{ClusterVersion: version.Current, Schema: schema}
+		if planTextUpgrade(state); !isGuarded {
+			state.GuardedTextIndex = 0
+		}
+		previous := *schema
+		schema.Dropped = record.NewFieldSet(1)
+		schema.OmitDroppedTextFields()
+		require.NotEqual(t, previous.Text.NextIndex.ID, schema.Text.NextIndex.ID)
+		inheritTextGuard(state, &previous)
+		require.Equal(t, isGuarded, state.GuardedTextIndex == schema.Text.NextIndex.ID)
+	}
 }

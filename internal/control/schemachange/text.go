@@ -102,6 +102,15 @@ func planTextUpgrade(state *metadata.State) {
 	}
 }
 
+// inheritTextGuard guards a replacement that supersedes a guarded one of previous. A node that is down and lacked the
+// memory for that one may lack it for this one too.
+func inheritTextGuard(state *metadata.State, previous *record.Schema) {
+	superseded, next := previous.GetTextReplacement(), state.Schema.GetTextReplacement()
+	if superseded != nil && next != nil && superseded.ID == state.GuardedTextIndex {
+		state.GuardedTextIndex = next.ID
+	}
+}
+
 // upgradeTextIndex starts the replacement of a text index that has an outdated analyzer. A node that lacks the memory
 // suspends its build, as for any replacement.
 func (m *Manager) upgradeTextIndex(ctx context.Context) {
