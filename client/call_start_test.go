@@ -45,7 +45,7 @@ func TestAdministrativeCallHasAStartThatTheNodeChecks(t *testing.T) {
 		headers = outgoing.Get(lagboundv1.CallStartHeader)
 		return nil
 	}
-	require.NoError(t, endpoint.sendCallStart(addIdempotencyKey(t.Context()), "", nil, nil, nil, recordHeader))
+	require.NoError(t, endpoint.sendCallStart(addIdempotencyKey(t.Context(), nil), "", nil, nil, nil, recordHeader))
 	require.Len(t, headers, 1)
 
 	ctx := context.WithValue(t.Context(), callStartKey{}, time.Now().Add(-callstart.MaxAge-time.Second))

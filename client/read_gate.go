@@ -63,10 +63,14 @@ func (c *Client) listKeyGates(ids ...string) (gates []neededGate) {
 	return gates
 }
 
-// sendQueryProbe is strong, because the last replica of an unavailable shard may still serve a bounded query.
+// sendQueryProbe sends a bounded query, because a strong one would wait for lagging indexes. The last replica of an
+// unavailable shard may still serve that query, so it also gets a change cursor, which needs a majority of each shard.
 func (c *Client) sendQueryProbe(ctx context.Context) *Error {
-	request := &lagboundv1.QueryRequest{Limit: new(uint32(1)), Consistency: lagboundv1.Consistency_CONSISTENCY_STRONG}
-	return sendProbe(ctx, c, lagboundv1.LagboundClient.Query, request)
+	query := &lagboundv1.QueryRequest{Limit: new(uint32(1))}
+	if failure := sendProbe(ctx, c, lagboundv1.LagboundClient.Query, query); failure != nil {
+		return failure
+	}
+	return sendProbe(ctx, c, lagboundv1.LagboundClient.ReadChanges, &lagboundv1.ReadChangesRequest{})
 }
 
 // sendProbe makes one attempt, which passes no gate.

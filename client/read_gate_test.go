@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/record"
 )
 
@@ -21,8 +22,17 @@ func (n *fakeNode) Search(ctx context.Context, _ *lagboundv1.SearchRequest) (*la
 	return &lagboundv1.SearchResponse{}, nil
 }
 
-func (n *fakeNode) Query(context.Context, *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
-	return &lagboundv1.QueryResponse{}, nil
+// Query has an index that never catches up.
+func (n *fakeNode) Query(ctx context.Context, request *lagboundv1.QueryRequest) (*lagboundv1.QueryResponse, error) {
+	if request.GetConsistency() == lagboundv1.Consistency_CONSISTENCY_STRONG {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &lagboundv1.QueryResponse{}, n.queryError
+}
+
+func (n *fakeNode) ReadChanges(context.Context, *lagboundv1.ReadChangesRequest) (*lagboundv1.ReadChangesResponse, error) {
+	return &lagboundv1.ReadChangesResponse{}, n.changesError
 }
 
 func (n *fakeNode) Read(ctx context.Context, request *lagboundv1.ReadRequest) (*lagboundv1.ReadResponse, error) {
@@ -39,7 +49,7 @@ func waitForRelease(ctx context.Context, release <-chan struct{}) {
 	}
 }
 
-// H885.
+// H885 and R1121.
 func TestSlowQueriesOfAvailableShardsStallNoOthers(t *testing.T) {
 	const searchCount = 2 * (maxUnansweredCount + stalledAttemptCount)
 	var arrivedCount atomic.Int64
@@ -58,6 +68,14 @@ func TestSlowQueriesOfAvailableShardsStallNoOthers(t *testing.T) {
 			assert.NoError(t, err)
 		})
 		require.Eventually(t, func() bool { return arrivedCount.Load() > i }, 30*time.Second, time.Millisecond)
+	}
+}
+
+func TestQueryProbeNeedsAnIndexAndAMajority(t *testing.T) {
+	unavailable := apierror.New(apierror.Unavailable, "shard 1 does not answer")
+	for _, node := range []*fakeNode{{queryError: unavailable}, {changesError: unavailable}} {
+		client := newTestClient(t, Config{}, node.start(t).address)
+		require.False(t, isAnswer(client.sendQueryProbe(t.Context())))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	cryptorand "crypto/rand"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -138,7 +139,7 @@ func callEndpoints[Request, Response any](
 		defer c.callCount.Add(-1)
 	}
 	if policy.kind == mutationCall {
-		ctx = addIdempotencyKey(ctx)
+		ctx = addIdempotencyKey(ctx, request)
 	}
 	policy.pacer = c.pacers.findPacer(request)
 	remote := rpc[Request, Response]{
@@ -166,11 +167,16 @@ func callEndpoints[Request, Response any](
 	return last.response, remote.target, last.failure
 }
 
-// addIdempotencyKey keeps an abandoned attempt of an administrative call from undoing a later call.
-func addIdempotencyKey(ctx context.Context) context.Context {
+// addIdempotencyKey keeps an abandoned attempt of an administrative call from undoing a later call. A request that
+// starts a job keeps the caller's key. Any other would be ignored if the caller reused ctx for an equal request.
+func addIdempotencyKey(ctx context.Context, request any) context.Context {
 	existing, _ := metadata.FromOutgoingContext(ctx)
 	headers := metadata.Join(existing)
-	headers.Set(lagboundv1.IdempotencyKeyHeader, cryptorand.Text())
+	_, isPurge := request.(*lagboundv1.CreatePurgeRequest)
+	_, isUpdate := request.(*lagboundv1.CreateUpdateRequest)
+	if !isPurge && !isUpdate || strings.Join(headers.Get(lagboundv1.IdempotencyKeyHeader), "") == "" {
+		headers.Set(lagboundv1.IdempotencyKeyHeader, cryptorand.Text())
+	}
 	return metadata.NewOutgoingContext(context.WithValue(ctx, administrativeKey{}, time.Time{}), headers)
 }
 

@@ -35,3 +35,17 @@ func TestAttemptsOfAnAdministrativeCallShareOneKey(t *testing.T) {
 	require.Equal(t, keys[0], keys[1])
 	require.NotEqual(t, keys[1], keys[2])
 }
+
+// W1122.
+func TestOnlyARequestForAJobKeepsTheKeyOfItsCaller(t *testing.T) {
+	getKeys := func(ctx context.Context, request any) []string {
+		headers, _ := metadata.FromOutgoingContext(addIdempotencyKey(ctx, request))
+		return headers.Get(lagboundv1.IdempotencyKeyHeader)
+	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), lagboundv1.IdempotencyKeyHeader, "key")
+	for _, request := range []any{&lagboundv1.CreatePurgeRequest{}, &lagboundv1.CreateUpdateRequest{}} {
+		require.Equal(t, []string{"key"}, getKeys(ctx, request))
+		require.NotEqual(t, getKeys(t.Context(), request), getKeys(t.Context(), request))
+	}
+	require.NotContains(t, getKeys(ctx, &lagboundv1.AddIndexRequest{}), "key")
+}

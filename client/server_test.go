@@ -83,6 +83,8 @@ type fakeNode struct {
 	onVerify func(context.Context) error
 	onSearch func(context.Context)
 	onGet    func(ctx context.Context, id string)
+	// queryError and changesError are the results of Query and ReadChanges.
+	queryError, changesError error
 
 	address   string
 	server    *grpc.Server
