@@ -16,6 +16,7 @@ Undoing the refusal restores B18, where the node exceeded its limit without nami
 
 The check misses records that only the Raft log has, so a node can start once and be refused at its next restart.
 
-**Suspected, from the code.** The first check uses the size of the directory's checkpoint, which can predate deletes. It may refuse a store whose present keys fit.
+**No smaller entry helps.** A key read must find one of n records without a search of the log, so a directory in memory needs at least log2(n) bits for each.
+Any such encoding only moves the count at which the start fails. The refusal of a store whose present keys fit was [a separate bug](R1060-start-is-refused-for-deleted-keys.md), and is fixed.
 
 **Test.** `test/knownbugs/scripts/r44_restart_with_low_limit_is_refused.py`, which is expected to fail.

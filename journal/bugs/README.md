@@ -747,6 +747,9 @@
 - [H1000: before a finalization, the loss of a zone during a move stops a shard (open)](H1000-zone-loss-during-a-move-before-finalization.md)
 - [H1001: the loss of a zone stops a metadata group of four voters](H1001-zone-loss-with-four-metadata-voters.md)
 - [H1002: a shard has two voters while a replica is copied again to its own node (open)](H1002-two-voters-while-a-replica-is-copied-again.md)
+- [R1060: a node refused a lower limit for keys that it had deleted](R1060-start-is-refused-for-deleted-keys.md)
+- [R1121: counts made the Go client hold its bounded queries](R1121-counts-hold-bounded-queries.md)
+- [W1122: the Go client replaced the key of a purge](W1122-go-client-replaces-the-key-of-a-purge.md)
 - [R1004: slow syncs on a majority lower a shard's capacity (open)](R1004-slow-syncs-lower-capacity.md)
 - [R1005: the Go client sends its first write twice despite `DisableRetries` (open)](R1005-go-client-sends-first-write-twice.md)
 - [R1006: a Python write with a key ends after 5 minutes (open)](R1006-python-write-with-a-key-ends-after-five-minutes.md)

@@ -24,6 +24,9 @@ const (
 	// because the segments that recovery replays cannot be cleaned.
 	replayFactor          = 8
 	minReplaySegmentCount = 2
+	// Open needs memory for every entry of the checkpoint. So one is also due when the directory has lost one in
+	// shrinkDivisor of those, unless there are at most maxSmallEntryCount, which fit in any memory limit.
+	shrinkDivisor, maxSmallEntryCount = 8, 2_000_000
 )
 
 // A checkpoint is a checkpointHeader, an edit that creates the states and change
@@ -60,8 +63,13 @@ func (s *Store) isCheckpointDue() bool {
 	if s.exceedsSpareSpace(float64(replayBytes)) {
 		factor = 1
 	}
+	savedCount := int(s.maintenance.checkpointEntryCount.Load())
+	isShrinkable := savedCount > maxSmallEntryCount && !s.isDiskFull()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
+	if isShrinkable && s.directory.GetCount() < savedCount-savedCount/shrinkDivisor {
+		return true
+	}
 	isLarge := replayBytes+blobBytes >= minReplaySegmentCount*s.log.GetSegmentBytes()
 	return isLarge && replayBytes >= uint64(factor*keydir.EntryBytes*s.directory.GetCount()) || len(s.writer.installedTables) > 0
 }
@@ -105,9 +113,9 @@ func (s *Store) saveCheckpoint() error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	size := 0
+	var size, entryCount int
 	err := safefile.Write(s.config.BulkFS, s.getPath(checkpointName), checkpointFormat, func(writer io.Writer) (err error) {
-		if size, err = s.writeCheckpoint(writer, base, position); err != nil {
+		if size, entryCount, err = s.writeCheckpoint(writer, base, position); err != nil {
 			return err
 		}
 		// The entries may come from any commit so far, and the saved results before
@@ -129,6 +137,7 @@ func (s *Store) saveCheckpoint() error {
 	}
 	s.maintenance.replayStart = position
 	s.maintenance.checkpointBytes.Store(uint64(size))
+	s.maintenance.checkpointEntryCount.Store(int64(entryCount))
 	s.writer.mutex.Lock()
 	s.writer.installedTables = s.writer.installedTables[len(tables):]
 	s.writer.mutex.Unlock()
@@ -146,8 +155,10 @@ func writeCheckpointBase(writer io.Writer, base *edit, position datalog.Position
 	return writer.Write(encoded)
 }
 
-func (s *Store) writeCheckpoint(writer io.Writer, base *edit, position datalog.Position) (int, error) {
-	size, err := writeCheckpointBase(writer, base, position)
+func (s *Store) writeCheckpoint(
+	writer io.Writer, base *edit, position datalog.Position,
+) (size, entryCount int, err error) {
+	size, err = writeCheckpointBase(writer, base, position)
 	var entries []keydir.Entry
 	var buffer []byte
 	var yielder concurrent.Yielder
@@ -156,12 +167,12 @@ func (s *Store) writeCheckpoint(writer io.Writer, base *edit, position datalog.P
 		s.directoryMutex.RLock()
 		entries, covered = s.directory.AppendRange(entries[:0], first, math.MaxUint64, scanEntryCount)
 		s.directoryMutex.RUnlock()
-		buffer = keydir.AppendEncoded(buffer[:0], entries)
+		buffer, entryCount = keydir.AppendEncoded(buffer[:0], entries), entryCount+len(entries)
 		_, err = writer.Write(buffer)
 		size, err = size+len(buffer), errors.Join(err, s.ctx.Err())
 		s.reserveCheckpointSpace(size)
 	}
-	return size, err
+	return size, entryCount, err
 }
 
 func (s *Store) loadCheckpoint(reader io.Reader, stamp *lineage.Stamp) error {

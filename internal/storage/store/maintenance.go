@@ -19,6 +19,8 @@ type maintenance struct {
 	// replayStart is the position of the checkpoint on disk.
 	replayStart     datalog.Position
 	checkpointBytes atomic.Uint64
+	// checkpointEntryCount is the number of directory entries in that checkpoint.
+	checkpointEntryCount atomic.Int64
 	// referencedGroups are those of the version with groupsVersionNumber. See deleteDroppedResults.
 	referencedGroups    []resultstore.Group
 	groupsVersionNumber uint64

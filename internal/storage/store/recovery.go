@@ -34,7 +34,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	maxEntryCount := int(info.Size() / keydir.EntryBytes)
-	if err := s.checkRecordCount(maxEntryCount); err != nil {
+	// The log may delete one in shrinkDivisor of the entries. They fit until then, because ascending inserts fill
+	// the directory's pages more densely than keydir.BytesPerEntry assumes.
+	if err := s.checkRecordCount(maxEntryCount - maxEntryCount/shrinkDivisor); err != nil {
 		return err
 	}
 	s.directory.Reserve(maxEntryCount)
@@ -43,6 +45,7 @@ func (s *Store) recoverState() error {
 	if err := safefile.Read(s.config.FS, s.getPath(checkpointName), checkpointFormat, load); err != nil {
 		return err
 	}
+	s.maintenance.checkpointEntryCount.Store(int64(s.directory.GetCount()))
 	if err := s.checkLineage(checkpointStamp); err != nil {
 		return err
 	}
