@@ -12,7 +12,13 @@ The same rule caused the part of [H1009](H1009-root-program-leaves-no-space-for-
 
 **Fix.** A cleaner without space reports its garbage, and the space that its first copy needs. The node refills the share if the rest of the reserve covers that copy and a restart,
 and if that rest and the garbage together reach three quarters of the reserve. Otherwise it keeps its files for deletes, whose garbage may then meet the condition.
-A node that already refuses entries needs only half.
+A node that already refuses entries needs only half. The rule uses the highest deficit of the last 3 s, because a program that still runs takes the node's latest frees again.
+
+| deficit on a running node with a reserve of 31 MiB, one run each | before | after |
+|---|---|---|
+| 18 MiB | stays full | recovers |
+| 22 and 24 MiB | not run | recovers |
+| 26 and 29 MiB | not run | stays full, unless the purge empties whole segments |
 
 | option | verdict |
 |---|---|

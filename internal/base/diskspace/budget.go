@@ -94,6 +94,8 @@ type Budget struct {
 	waiterCount    atomic.Int32
 	exhaustedSince atomic.Pointer[time.Time]
 	isLow          atomic.Bool
+	// allocatesAhead means that root may take the last blocks during a write, which could then not move to another file.
+	allocatesAhead atomic.Bool
 	// isOverstated is set from a refusal that contradicts statfs until fillReserve has preallocated all that any
 	// Class needs.
 	isOverstated atomic.Bool
@@ -179,6 +181,8 @@ func (b *Budget) measureUsage() usage {
 	}
 	b.measuredAt.Store(time.Now().UnixNano())
 	b.isLow.Store(current.availableBytes <= current.getMinimumBytes(Snapshots))
+	b.allocatesAhead.Store(b.IsLow() ||
+		!b.isRoot && b.rootShareBytes.Load() > 0 && current.availableBytes <= current.getMinimumBytes(ChangeFeed))
 	target := b.getReserveTarget(current)
 	keptBytes := target / 2
 	if b.losesFreedSpace() {

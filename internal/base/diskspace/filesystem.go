@@ -178,7 +178,7 @@ type budgetFile struct {
 	fs *budgetFS
 	// path is set by Create. Only such a file may move.
 	path string
-	// position is the offset of the next Write, and allocatedBytes the end of the last allocation of mustBeReplaced.
+	// position is the offset of the next Write, and allocatedBytes the end of what Preallocate has allocated.
 	position, allocatedBytes int64
 	// hasStaleTail means that the file is recycled, and that its content ends at position.
 	hasStaleTail bool
@@ -202,6 +202,15 @@ func (f *budgetFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writeAll(offset+int64(len(data)), func(start int) (int, error) {
 		return f.File.WriteAt(data[start:], offset+int64(start))
 	})
+}
+
+// Preallocate requires that the file has blocks up to offset.
+func (f *budgetFile) Preallocate(offset, length int64) error {
+	err := f.File.Preallocate(offset, length)
+	if err == nil {
+		f.allocatedBytes = max(f.allocatedBytes, offset+length)
+	}
+	return err
 }
 
 func (f *budgetFile) Sync() error {

@@ -51,14 +51,16 @@ func (b *Budget) refillRootShare() {
 	current := b.measureUsage()
 	isShareKnown := b.lostBytes.Load() < current.totalBytes
 	deficitBytes := max(b.rootShareBytes.Load()-current.freeBytes, 0)
+	// Root may not have taken the node's latest frees yet, so they do not count.
+	highestBytes := max(deficitBytes, b.deficits.baseBytes)
 	if !isShareKnown || !b.deficits.isStable(deficitBytes, b.reserve.getLargestBytes()) {
 		return
 	}
-	remainingBytes := b.reserve.heldBytes.Load() - deficitBytes
-	if deficitBytes > 0 && !b.canRecoverWith(remainingBytes, current) {
+	heldBytes := b.reserve.heldBytes.Load()
+	if deficitBytes > 0 && !b.canRecoverWith(heldBytes-highestBytes, current) {
 		return
 	}
-	for b.reserve.heldBytes.Load() > remainingBytes {
+	for b.reserve.heldBytes.Load() > heldBytes-deficitBytes {
 		if !b.reserve.releaseFile() {
 			return
 		}

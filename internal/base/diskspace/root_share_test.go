@@ -65,3 +65,22 @@ func TestReserveRefillsOnlyAStableDeficitFromWhichTheNodeRecovers(t *testing.T) 
 		})
 	}
 }
+
+// H1020
+func TestReserveDoesNotRefillADeficitThatIsSmallOnlyForAMoment(t *testing.T) {
+	for phase := range stableCheckCount + 1 {
+		disk := rootShareFS{&limitedFS{FS: vfs.NewMem()}}
+		disk.freeBytes.Store(testDiskBytes - testShareBytes)
+		budget := Open(disk, "", slog.New(slog.DiscardHandler))
+		budget.isRoot = false
+		require.NoError(t, budget.adjustReserve(0))
+		budget.SetGarbageBytes(testDiskBytes, mebibyte)
+		for range phase + 1 {
+			disk.freeBytes.Store(-testShareBytes)
+			require.NoError(t, budget.adjustReserve(0))
+		}
+		disk.freeBytes.Store(-10 * mebibyte)
+		require.NoError(t, budget.adjustReserve(0))
+		require.EqualValues(t, minReserveBytes, budget.reserve.heldBytes.Load(), "phase %d", phase)
+	}
+}

@@ -55,20 +55,21 @@ func MeasureMaxWriteBytes(file vfs.File) int {
 }
 
 // MustStartNewSegment is MustStartNewFile for a write of unknown size, which may have half of a reserve file. The file
-// ends with the write that reaches maxSize. Blocks beyond that are allocated only while freed space is lost.
-func MustStartNewSegment(file vfs.File, size, maxSize int64) bool {
+// ends with the write that reaches maxSize. Unless freed space is lost, only estimatedBytes are allocated beyond that.
+func MustStartNewSegment(file vfs.File, size, maxSize, estimatedBytes int64) bool {
 	f, isLow := checkLowDisk(file)
 	if !isLow {
 		return false
 	}
-	byteCount := f.fs.budget.reserve.getLargestBytes() / 2
+	fileBytes := f.fs.budget.reserve.getLargestBytes()
+	byteCount := fileBytes / 2
 	if !f.fs.budget.losesFreedSpace() {
-		byteCount = min(byteCount, maxSize-size)
+		byteCount = max(min(byteCount, maxSize-size), min(estimatedBytes, fileBytes))
 	}
 	return f.mustBeReplaced(size, byteCount)
 }
 
-// checkLowDisk returns true if file has a budget, and a recent measurement finds IsLow.
+// checkLowDisk returns true if file has a budget, and a recent measurement sets allocatesAhead.
 func checkLowDisk(file vfs.File) (*budgetFile, bool) {
 	f, hasBudget := file.(*budgetFile)
 	if !hasBudget {
@@ -78,7 +79,7 @@ func checkLowDisk(file vfs.File) (*budgetFile, bool) {
 	if time.Duration(time.Now().UnixNano()-b.measuredAt.Load()).Abs() > maxUsageAge {
 		b.measureUsage()
 	}
-	return f, b.IsLow()
+	return f, b.allocatesAhead.Load()
 }
 
 func (f *budgetFile) mustBeReplaced(size, byteCount int64) bool {
@@ -88,9 +89,6 @@ func (f *budgetFile) mustBeReplaced(size, byteCount int64) bool {
 	}
 	// A refusal shows whether freed space is lost, before a write depends on that.
 	err := b.retryWithReserve(func() error { return f.Preallocate(size, byteCount) })
-	if err == nil {
-		f.allocatedBytes = size + byteCount
-	}
 	return safefile.IsOutOfSpace(err) && b.losesFreedSpace() && !f.moveIntoReserveFile(size+byteCount)
 }
 

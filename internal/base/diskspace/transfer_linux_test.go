@@ -2,6 +2,7 @@ package diskspace
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,8 @@ import (
 type rootFilledFS struct {
 	vfs.FS
 	isFull atomic.Bool
+	// usedBytes applies until isFull is set.
+	usedBytes uint64
 }
 
 type rootFilledFile struct {
@@ -31,7 +34,7 @@ func (r *rootFilledFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if r.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: testDiskBytes, UsedBytes: testDiskBytes}, nil
 	}
-	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: testDiskBytes * 95 / 100}, nil
+	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: testDiskBytes*95/100 - r.usedBytes, UsedBytes: r.usedBytes}, nil
 }
 
 func (r *rootFilledFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -104,4 +107,35 @@ func TestFilesUseTheBlocksOfTheReserveWhileFreedSpaceIsLost(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	disk.isFull.Store(false)
 	require.Positive(t, budget.GetSpareBytes(Maintenance))
+}
+
+// H1024
+func TestFrameHasItsBlocksBeforeRootFillsTheDisk(t *testing.T) {
+	const size, frameBytes = 2 * minReserveFileBytes, minReserveFileBytes * 3 / 4
+	for name, mustStartNewFile := range map[string]func(vfs.File) bool{
+		"known size":                func(file vfs.File) bool { return MustStartNewFile(file, size, frameBytes) },
+		"last frame of its segment": func(file vfs.File) bool { return MustStartNewSegment(file, size, size+1, frameBytes) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, root := &rootFilledFS{FS: vfs.Default, usedBytes: testDiskBytes * 85 / 100}, t.TempDir()
+			budget := Open(disk, root, slog.New(slog.DiscardHandler))
+			budget.isRoot = false
+			if err := budget.adjustReserve(0); err != nil {
+				t.Skipf("the temporary directory cannot preallocate: %v", err)
+			}
+			// A write fails instead of waiting.
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			log, err := budget.NewWaitingFS(ctx).Create(filepath.Join(root, "log"), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			defer log.Close()
+			_, err = log.Write(make([]byte, size))
+			require.NoError(t, err)
+			require.False(t, budget.IsLow())
+			require.False(t, mustStartNewFile(log))
+			disk.isFull.Store(true)
+			_, err = log.Write(make([]byte, frameBytes))
+			require.NoError(t, err)
+		})
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 func appendBlobFrame(t *testing.T, log *Log, stream Stream, value []byte) Pointer {
 	var frame Frame
-	require.NoError(t, log.StartFrame(&frame, stream))
+	require.NoError(t, log.StartFrame(&frame, stream, 0))
 	pointer := frame.AppendBlob(value)
 	frame.StartMetadata()
 	_, err := log.AppendFrame(&frame)

@@ -16,7 +16,7 @@ func TestSegmentIsRetiredBeforeTheFirstMainFrame(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	var frame Frame
-	require.NoError(t, log.StartFrame(&frame, CreatedBlobs))
+	require.NoError(t, log.StartFrame(&frame, CreatedBlobs, 0))
 	frame.AppendBlob(make([]byte, 1001))
 	frame.StartMetadata()
 	end, err := log.AppendFrame(&frame)

@@ -38,7 +38,7 @@ func TestSharedFileOutlivesItsSourceAndCountsItsDiskSpace(t *testing.T) {
 	var frame Frame
 	var pointer Pointer
 	for _, stream := range []Stream{SharedBlobs, MainStream} {
-		require.NoError(t, log.StartFrame(&frame, stream))
+		require.NoError(t, log.StartFrame(&frame, stream, 0))
 		if stream == SharedBlobs {
 			pointer = frame.AddSharedBlob(7, []byte("blob"))
 		}

@@ -50,7 +50,7 @@ func TestSmallSegmentsAreReadableWithoutADescriptorEach(t *testing.T) {
 		require.LessOrEqual(t, fs.openCount, maxOpenSmallSegments)
 
 		var frame Frame
-		require.NoError(t, log.StartFrame(&frame, MainStream))
+		require.NoError(t, log.StartFrame(&frame, MainStream, 0))
 		pointers = append(pointers, frame.AppendBlob([]byte{byte(start)}))
 		frame.StartMetadata()
 		end, err := log.AppendFrame(&frame)

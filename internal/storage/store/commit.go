@@ -95,7 +95,9 @@ func (s *Store) lockWriter(b *Batch) {
 }
 
 func (s *Store) encodeBatch(b *Batch, frame *datalog.Frame) error {
-	if err := s.log.StartFrame(frame, datalog.MainStream); err != nil {
+	// The batch's size omits the changes and the metadata.
+	const minEstimateBytes = 16 << 10
+	if err := s.log.StartFrame(frame, datalog.MainStream, 2*b.GetSize()+minEstimateBytes); err != nil {
 		return err
 	}
 	logs := s.current.logs
