@@ -135,10 +135,15 @@ func TestSlowNodeTakesReplicasThatNoOtherCan(t *testing.T) {
 
 // H967
 func TestSlowNodeTakesTheReplicasThatWouldGiveAZoneAMajority(t *testing.T) {
-	for nodeCount, isNeeded := range map[int]bool{6: true, 9: false} {
+	for _, test := range []struct {
+		nodeCount          int
+		wasSpare, isNeeded bool
+	}{{6, false, true}, {6, true, true}, {9, false, false}, {9, true, false}} {
+		nodeCount, isNeeded := test.nodeCount, test.isNeeded
 		s := newSimulation(t, 1, threeZones, nodeCount, 3).initialize(nodeCount, 1000)
 		slow := s.stopIndexing(0)
 		s.converge()
+		slow.IsSpare = test.wasSpare // H1104
 		slow.CannotCatchUp, s.nonServingNode = false, 0
 		require.Empty(t, s.listShardsOn(slow.ID))
 		s.Nodes[3].Decommissioning = true

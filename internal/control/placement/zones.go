@@ -11,7 +11,7 @@ func (p *planner) isInLayout(node *Node) bool {
 	if node.Decommissioning {
 		return false
 	}
-	isIdle := node.IsSpare || p.mayNeedSuccessor
+	isIdle := (node.IsSpare || p.mayNeedSuccessor) && !node.IsTooSlow
 	return node.Copyset != 0 || node.isLive() && (!isIdle || p.isInAnyTarget(node.ID))
 }
 
