@@ -38,7 +38,7 @@ type fanOutLimiter struct {
 	shedder   *admission.Shedder
 	// largeQueryCount includes those that wait.
 	largeQueryCount atomic.Int64
-	// throttleEnd is nil until saturated replicas have refused a large query.
+	// throttleEnd is nil until a large query has been refused by saturated replicas, or for request memory.
 	throttleEnd atomic.Pointer[time.Time]
 }
 
@@ -69,7 +69,7 @@ func (s *session) getFanOutLimiter(isStrong bool) *fanOutLimiter {
 	return s.coordinator.fanOut[s.class].bounded
 }
 
-// isThrottled reports whether l is for large queries, and they have lately been refused by saturated replicas.
+// isThrottled reports whether l is for large queries, and one has lately been refused for an overload.
 // Otherwise they have the limits of plain queries, because their class alone does not show that they are costly.
 func (l *fanOutLimiter) isThrottled() bool {
 	end := l.throttleEnd.Load()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/internal/admission"
 	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
 	"github.com/lagbound/lagbound/internal/replication/transport"
@@ -134,4 +135,24 @@ func TestCheapLargeQueriesAreServedLikePlainOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R1105.
+func TestLargeQueryThatIsRefusedForMemoryStartsTheThrottle(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.loadListings(10)
+		request, limiter := &lagboundv1.QueryRequest{Limit: new(uint32(1000))}, f.fanOut[admission.LargeQueries].bounded
+		var err error
+		for freeBytes := int64(1 << 20); err == nil; freeBytes -= 8 << 10 {
+			require.False(t, limiter.isThrottled(), "%d free bytes", freeBytes)
+			usedBytes := f.budget.Limit() - f.budget.Used() - freeBytes
+			require.NoError(t, f.budget.TryReserve(usedBytes))
+			_, err = f.Query(t.Context(), request)
+			f.budget.Release(usedBytes)
+		}
+		requireCode(t, apierror.Overloaded, err)
+		require.True(t, limiter.isThrottled(), "%v", err)
+	})
 }

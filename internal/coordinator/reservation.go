@@ -29,6 +29,8 @@ type reservation struct {
 	usedBytes, reservedBytes int64
 	// exemptBytes is the part of usedBytes that does not count toward getLimit. The limits on fields and records bound it.
 	exemptBytes int64
+	// wasRefused means that other requests held memory that this one needed.
+	wasRefused bool
 }
 
 // getLimit returns what one request may hold. It leaves room for the responses that the request is waiting for.
@@ -72,6 +74,7 @@ func (r *reservation) reserveHeadroom(size int) error {
 		shortfall = max(shortfall, reservationStep)
 	}
 	if err := r.budget.GetShare(r.class).TryReserve(shortfall); err != nil {
+		r.wasRefused = true
 		return apierror.NewOverloaded(overloadRetryDelay, "%v", err)
 	}
 	r.reservedBytes += shortfall
@@ -87,6 +90,7 @@ func (r *reservation) checkRoomForResponse(size int64) error {
 	if inflight.HasRoomForResponse(r.budget, size, r.reservedBytes) {
 		return nil
 	}
+	r.wasRefused = true
 	return apierror.NewOverloaded(overloadRetryDelay,
 		"the response needs at least %d bytes of request memory, and other requests use %d of %d",
 		size, r.budget.Used()-r.reservedBytes, r.budget.Limit())

@@ -40,16 +40,16 @@ var errQueryShed = apierror.NewOverloaded(admission.ShedRetryDelay,
 
 // recordAdmission takes the ranges that made an index query fail, if any. Other refusals than those of
 // a saturated replica may concern only this query, as does a long scan among plain queries.
-func (l *fanOutLimiter) recordAdmission(failures []routing.Failure) {
+func (l *fanOutLimiter) recordAdmission(failures []routing.Failure, lackedMemory bool) {
 	acceptedShare := 1.0
 	if slices.ContainsFunc(failures, func(failure routing.Failure) bool {
 		return failure.Error.Code == apierror.Overloaded && (strings.Contains(failure.Error.Message, peerpb.ScanQueueName) ||
 			l.class != admission.PlainQueries && strings.Contains(failure.Error.Message, peerpb.LongScanQueueName))
 	}) {
 		acceptedShare = 0
-		if l.class == admission.LargeQueries {
-			l.throttleEnd.Store(new(time.Now().Add(throttleDuration)))
-		}
+	}
+	if l.class == admission.LargeQueries && (acceptedShare == 0 || lackedMemory) {
+		l.throttleEnd.Store(new(time.Now().Add(throttleDuration)))
 	}
 	l.shedder.Record(time.Now(), acceptedShare)
 }
