@@ -267,6 +267,28 @@ func TestExportAndImportKeepSourceVersions(t *testing.T) {
 	require.Contains(t, c.requireSuccess("get row --json"), `"source_version":7,"fields":{"price":7}`)
 }
 
+// W1120
+func TestImportOfALaterExportClearsWhatTheSourceHasRemoved(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, localcluster.Config{NodeCount: 1}, 1), startCluster(t, localcluster.Config{NodeCount: 1}, 1)
+	for _, c := range []*testCluster{source, target} {
+		c.requireSuccess("embedding add image --dimensions 2")
+	}
+	for i, name := range []string{"all.jsonl", "all.csv", "all.parquet"} {
+		path, id := filepath.Join(t.TempDir(), name), fmt.Sprint("m", i)
+		target.requireSuccess("put " + id + " -f price=1 -f expires_at=9 --payload 7 --named-embedding image=[1,2] --source-version 1")
+		source.requireSuccess("put " + id + " -f price=2 --source-version 2")
+		source.requireSuccess(fmt.Sprintf(`export %s --filter {"$id":%q}`, path, id))
+		target.requireSuccess("import " + path)
+		require.Contains(t, target.requireSuccess("get --json "+id), `"source_version":2,"fields":{"price":2}}`, name)
+
+		// Another program may add an embedding under the same source version.
+		target.requireSuccess("patch " + id + " --named-embedding image=[3,4]")
+		require.Contains(t, target.requireSuccess("import "+path), "changed nothing", name)
+		require.Contains(t, target.requireSuccess("get --json "+id), `"image":[3,4]`, name)
+	}
+}
+
 func TestFieldCalledSourceVersionKeepsItsColumn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{NodeCount: 1}, 1)

@@ -69,7 +69,7 @@ func (c *ExportConfig) newWriter(output io.Writer, isAtStart bool) (rowformat.Wr
 		}
 		return writer, nil
 	}
-	return rowformat.NewJSONLinesWriter(output), nil
+	return rowformat.NewJSONLinesWriter(output, c.Schema), nil
 }
 
 // readPages passes each page after cursor to consume, while it reads the next one.

@@ -293,11 +293,14 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 
 type jsonLinesWriter struct {
 	output io.Writer
+	schema *record.Schema
 	buffer []byte
 }
 
 // NewJSONLinesWriter writes records in the form of the HTTP API, without buffering across calls.
-func NewJSONLinesWriter(output io.Writer) Writer { return &jsonLinesWriter{output: output} }
+func NewJSONLinesWriter(output io.Writer, schema *record.Schema) Writer {
+	return &jsonLinesWriter{output: output, schema: schema}
+}
 
 func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 	w.buffer = w.buffer[:0]
@@ -306,10 +309,40 @@ func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 			source = proto.CloneOf(source)
 			source.Payload = payload
 		}
-		w.buffer = append(jsonapi.AppendRecord(w.buffer, source), '\n')
+		if w.buffer = jsonapi.AppendRecord(w.buffer, source); source.GetSourceVersion() != 0 {
+			w.buffer = append(w.appendNulls(w.buffer[:len(w.buffer)-1], source), '}')
+		}
+		w.buffer = append(w.buffer, '\n')
 	}
 	_, err := w.output.Write(w.buffer)
 	return err
+}
+
+// appendNulls adds a member for each value that source lacks, as a table has an empty cell.
+// An import keeps what a row omits, so the record would otherwise have older values under the row's source version.
+func (w *jsonLinesWriter) appendNulls(buffer []byte, source *lagboundv1.Record) []byte {
+	appendNull := func(key string) {
+		buffer, _ = jsontext.AppendQuote(append(buffer, ','), key) // The only error is invalid UTF-8.
+		buffer = append(buffer, ":"+jsonNull...)
+	}
+	for _, field := range w.schema.Fields {
+		if field.ID != sourceVersionField && source.GetFields()[field.Name] == nil {
+			appendNull(fieldPrefix + field.Name)
+		}
+	}
+	for embedding := range w.schema.AllEmbeddings {
+		switch {
+		case len(source.GetEmbeddingValues(embedding.Name)) > 0:
+		case embedding.Name == record.DefaultEmbeddingName:
+			appendNull("embedding")
+		default:
+			appendNull(embeddingPrefix + embedding.Name)
+		}
+	}
+	if source.GetPayload() == "" {
+		appendNull("payload")
+	}
+	return buffer
 }
 
 func (*jsonLinesWriter) Close() error { return nil }

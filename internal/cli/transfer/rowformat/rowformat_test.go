@@ -70,7 +70,7 @@ func writeRecords(t require.TestingT, format Format, schema *record.Schema, reco
 		require.NoError(t, csvWriter.WriteHeader())
 	}
 	writer := map[Format]Writer{
-		JSONLines: NewJSONLinesWriter(&output), CSV: csvWriter, Parquet: NewParquetWriter(&output, schema),
+		JSONLines: NewJSONLinesWriter(&output, schema), CSV: csvWriter, Parquet: NewParquetWriter(&output, schema),
 	}[format]
 	require.NoError(t, writer.WriteRecords(records))
 	require.NoError(t, writer.Close())
