@@ -2,6 +2,7 @@ package faults
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,10 +18,7 @@ func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
 	startNode := func() (runCommand func(commandLine string) string) {
-		c := &testCluster{t: t, processes: clustertest.NewCluster(t, localcluster.Config{NodeCount: 1})}
-		node := c.processes.GetNodes()[0]
-		node.Binary = currentBinary
-		require.NoError(t, node.Start())
+		c := startNewNode(t, currentBinary)
 		return func(commandLine string) string {
 			return c.requireCommand(*previousBinary, strings.Fields(commandLine)...)
 		}
@@ -49,14 +47,7 @@ func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 func TestBackupAndRestoreWorkWithNodesOfThePreviousRelease(t *testing.T) {
 	currentBinary := prepareUpgrade(t)
 	t.Parallel()
-	startNode := func() *testCluster {
-		c := &testCluster{t: t, processes: clustertest.NewCluster(t, localcluster.Config{NodeCount: 1})}
-		node := c.processes.GetNodes()[0]
-		node.Binary = *previousBinary
-		require.NoError(t, node.Start())
-		return c
-	}
-	source, target, backupPath := startNode(), startNode(), filepath.Join(t.TempDir(), "backup")
+	source, target, backupPath := startNewNode(t, *previousBinary), startNewNode(t, *previousBinary), t.TempDir()
 	source.requireCommand(*previousBinary, "init", "--replicas", "1", "--dimensions", "2")
 	source.requireCommand(*previousBinary, "put", "a", `{"fields":{"seller":"s1"},"embedding":[1,0],"payload":"text"}`)
 	source.requireCommand(currentBinary, "backup", backupPath)
@@ -65,4 +56,27 @@ func TestBackupAndRestoreWorkWithNodesOfThePreviousRelease(t *testing.T) {
 	readArguments := []string{"get", "a", "--json"}
 	expected := source.requireCommand(*previousBinary, readArguments...)
 	require.JSONEq(t, expected, target.requireCommand(*previousBinary, readArguments...))
+}
+
+// R1141
+func TestRestoreFailsIfNodesOfThePreviousReleaseRefuseItsSynonyms(t *testing.T) {
+	currentBinary := prepareUpgrade(t)
+	t.Parallel()
+	source, target, backupPath := startNewNode(t, currentBinary), startNewNode(t, *previousBinary), t.TempDir()
+	source.requireCommand(currentBinary, "init", "--replicas", "1")
+	source.requireCommand(currentBinary, "text", "set", "--synonyms", "№,number")
+	source.requireCommand(currentBinary, "backup", backupPath)
+	output, err := exec.CommandContext(t.Context(), currentBinary, "restore", "--replicas", "1", backupPath,
+		"--connect-timeout", recoveryTimeout.String(), "--endpoints", target.processes.GetEndpoints()[0]).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "the cluster lacks the backup's language and synonyms")
+}
+
+// startNewNode returns a cluster of one node that is not initialized.
+func startNewNode(t *testing.T, binary string) *testCluster {
+	c := &testCluster{t: t, processes: clustertest.NewCluster(t, localcluster.Config{NodeCount: 1})}
+	node := c.processes.GetNodes()[0]
+	node.Binary = binary
+	require.NoError(t, node.Start())
+	return c
 }

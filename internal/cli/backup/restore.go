@@ -91,8 +91,24 @@ func buildRestoredSchema(ctx context.Context, connection *client.Client, manifes
 	return schema, err
 }
 
+// checkTextSettings fails if the cluster has ignored the backup's text settings in BeginRestore, as release 0.6.0 does.
+func checkTextSettings(ctx context.Context, connection *client.Client, manifest *Manifest) error {
+	if manifest.Text == nil || manifest.Text.Language == "" && len(manifest.Text.Synonyms) == 0 {
+		return nil
+	}
+	status, err := connection.Status(ctx, &lagboundv1.StatusRequest{Linearizable: true})
+	if text := status.GetSchema().GetText(); err != nil || text.GetLanguage() != "" || len(text.GetSynonyms()) > 0 {
+		return err
+	}
+	return errors.New("the cluster lacks the backup's language and synonyms, because nodes of release 0.6.0 refuse " +
+		"some of those synonyms, and take text settings only for a new cluster: restore into nodes of this release")
+}
+
 // loadBackup sets the expiry schedule last, so that an aborted load leaves none.
 func loadBackup(ctx context.Context, config Config, manifest *Manifest) error {
+	if err := checkTextSettings(ctx, config.Client, manifest); err != nil {
+		return err
+	}
 	err := visitParts(ctx, config, manifest, func(ctx context.Context, counter *progress, part Part, data []byte) error {
 		if err := restorePart(ctx, config.Client, manifest, part, counter, data); err != nil {
 			return fmt.Errorf("restore %s: %w", part.Name, err)
