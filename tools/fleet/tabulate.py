@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: tabulate.py OUTPUT_DIRECTORY TIME_UNIT
+"""Usage: tabulate.py OUTPUT_DIRECTORY TIME_UNIT NODES
 
 Prints where the time of a run of scripts/fleet went, as Markdown. OUTPUT_DIRECTORY holds, at any
 depth, the first driver's run-d0.json, and each node's samples-mINDEX.jsonl from sample_machine.py.
@@ -213,7 +213,7 @@ def main() -> None:
         ]
         for path in directory.rglob("samples-m*.jsonl")
     }
-    nodes = {index: machines[index] for index in range(report["environment"]["shard_count"])}
+    nodes = {index: machines[index] for index in range(int(sys.argv[3]))}
     run_start = datetime.fromisoformat(report["config"]["start_time"]).timestamp()
     phases = {"load, up to the 90%": print_completions(machines, nodes, run_start, time_unit)}
     for name, (start, end) in PERIODS.items():
