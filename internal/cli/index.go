@@ -78,6 +78,8 @@ func formatIndex(index *lagboundv1.IndexStatus) string {
 	text := escapeText(index.GetField()) + " is " + formatState(index.GetState())
 	if index.GetState() == lagboundv1.IndexState_INDEX_STATE_BUILDING {
 		text += fmt.Sprintf(" (%d%%)", int(100*index.GetProgress()))
+	} else if index.GetRebuilding() {
+		text += fmt.Sprintf(", and is being rebuilt (%d%%)", int(100*index.GetProgress()))
 	}
 	return text
 }

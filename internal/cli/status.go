@@ -117,7 +117,7 @@ func formatShards(status *lagboundv1.StatusResponse) string {
 func addSchemaRows(summary *table, status *lagboundv1.StatusResponse) {
 	addEmbeddingRows(summary, status)
 	for _, index := range status.GetIndexes() {
-		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY {
+		if index.GetState() != lagboundv1.IndexState_INDEX_STATE_READY || index.GetRebuilding() {
 			summary.addRow("Index", formatIndex(index))
 		}
 	}

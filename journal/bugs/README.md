@@ -771,3 +771,8 @@
 - [R1003: the onset of a congested link delays writes more than a stop (open)](R1003-congested-link-delays-writes.md)
 - [R1010: the limit on refreshes turned `INVALID_ARGUMENT` into `UNAVAILABLE`](R1010-refresh-limit-turns-invalid-into-unavailable.md)
 - [H1070: a bulk load had slower machines replaced for good](H1070-bulk-load-replaces-slower-nodes.md)
+- [H1104: a former spare that was too slow left its zone without repairs](H1104-former-spare-is-never-readmitted.md)
+- [R1105: an overload of large pages was never throttled](R1105-large-pages-fill-the-request-memory.md)
+- [H1140: a backup by the command of 0.6.0 was restored without its text index](H1140-old-backup-command-loses-text-index.md)
+- [W1120: the import of a later JSON Lines export kept values that the source had removed](W1120-json-export-keeps-removed-values.md)
+- [R1141: a restore into nodes of 0.6.0 silently omitted the text settings](R1141-restore-omits-refused-text-settings.md)

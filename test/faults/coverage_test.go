@@ -43,7 +43,7 @@ func (o *topologyObserver) observe(status *lagboundv1.StatusResponse) {
 		}
 	}
 	for _, index := range status.GetIndexes() {
-		isReady := index.State == lagboundv1.IndexState_INDEX_STATE_READY
+		isReady := index.State == lagboundv1.IndexState_INDEX_STATE_READY && !index.Rebuilding
 		if isReady && o.isIndexPending[index.Field] {
 			o.backfillCount++
 		}

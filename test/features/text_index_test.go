@@ -66,7 +66,7 @@ func (c *testCluster) waitForIndexes() {
 		c.waitUntil("no index is being built", func() bool {
 			status, err := connection.Status(c.t.Context(), &lagboundv1.StatusRequest{Linearizable: true})
 			return err == nil && !slices.ContainsFunc(status.GetIndexes(), func(index *lagboundv1.IndexStatus) bool {
-				return index.State == lagboundv1.IndexState_INDEX_STATE_BUILDING
+				return index.State == lagboundv1.IndexState_INDEX_STATE_BUILDING || index.Rebuilding
 			})
 		})
 	}

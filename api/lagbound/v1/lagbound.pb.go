@@ -8320,7 +8320,8 @@ type IndexStatus struct {
 	// Set for a text field, as in FieldOptions.
 	Weight     *float64 `protobuf:"fixed64,30,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
 	MeanLength *float64 `protobuf:"fixed64,31,opt,name=mean_length,json=meanLength,proto3,oneof" json:"mean_length,omitempty"`
-	// The state is building, and an earlier text index answers for the field until the build ends.
+	// An earlier text index answers for the field until a build ends, whose progress is shown. The state is building,
+	// or ready if the cluster has started the build by itself after an upgrade.
 	Rebuilding    bool `protobuf:"varint,32,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -234,6 +234,10 @@ func (m *Manager) DescribeIndexes(
 		} else if next := schema.Text.NextIndex; next != nil && field.LogicalType == record.Text {
 			status.State, status.Progress = lagboundv1.IndexState_INDEX_STATE_BUILDING, collected.computeComponentProgress(next.ID)
 			status.Rebuilding = schema.Text.Index.HasField(field.ID)
+			// No request has started this build, so a client that waits for a ready index, or backs it up, must not notice it.
+			if textschema.IsUpgrading(schema) {
+				status.State = lagboundv1.IndexState_INDEX_STATE_READY
+			}
 		}
 		if field.LogicalType == record.Text {
 			weight, meanLength := textschema.GetFieldParameters(field)

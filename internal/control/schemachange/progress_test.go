@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/version"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
@@ -101,4 +102,20 @@ func TestOnlyTheFieldsOfTheAnsweringTextIndexAreRebuilding(t *testing.T) {
 	indexes, _ := (&Manager{}).DescribeIndexes(t.Context(), &metadata.State{Schema: schema})
 	require.True(t, indexes[0].Rebuilding)
 	require.False(t, indexes[1].Rebuilding)
+}
+
+// H1140: the backup command of release 0.6.0 omits the index of a field whose state is building.
+func TestTextIndexStaysReadyOnlyWhileItsAnalyzerIsUpgraded(t *testing.T) {
+	for language, expected := range map[string]lagboundv1.IndexState{
+		"": lagboundv1.IndexState_INDEX_STATE_READY, "en": lagboundv1.IndexState_INDEX_STATE_BUILDING,
+	} {
+		schema := &record.Schema{}
+		require.NoError(t, schema.AddField("title", "text"))
+		schema.InitializeTextIndex()
+		schema.Text.Language = language
+		textschema.PlanUpgrade(schema, version.Current)
+		indexes, _ := (&Manager{}).DescribeIndexes(t.Context(), &metadata.State{Schema: schema})
+		require.Equal(t, expected, indexes[0].State, "language %q", language)
+		require.True(t, indexes[0].Rebuilding)
+	}
 }

@@ -152,6 +152,13 @@ func NeedsUpgrade(schema *record.Schema, clusterVersion version.Version) bool {
 		schema.Text.Index.Analyzer != getLatestName(schema.Text.Language, clusterVersion)
 }
 
+// IsUpgrading reports whether the text index that is being built differs only in the version of its analyzer.
+func IsUpgrading(schema *record.Schema) bool {
+	current, next := schema.Text.Index, schema.Text.NextIndex
+	return current != nil && next != nil && current.Analyzer != next.Analyzer &&
+		hasLanguage(current, schema.Text.Language) && slices.Equal(current.ListFields(), next.ListFields())
+}
+
 // PlanUpgrade plans the build that NeedsUpgrade calls for, if it does.
 func PlanUpgrade(schema *record.Schema, clusterVersion version.Version) {
 	if NeedsUpgrade(schema, clusterVersion) {

@@ -97,8 +97,8 @@ function describeUpgrade({ outdated_nodes: outdated = [], down_nodes: down = [],
 }
 
 function showJobs(status) {
-  const rows = status.indexes.filter((index) => index.state === "building")
-    .map((index) => [`Index on ${index.field}`, createStateBadge(index.state), `${Math.floor(100 * index.progress)}%`]);
+  const rows = status.indexes.filter((index) => index.state === "building" || index.rebuilding)
+    .map((index) => [`Index on ${index.field}`, createStateBadge("building"), `${Math.floor(100 * index.progress)}%`]);
   const replicas = listReplicas(status);
   if (!replicas.every(isServing)) {
     rows.unshift(["Repair", createStateBadge(getRepairState(status)),
