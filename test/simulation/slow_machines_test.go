@@ -9,3 +9,6 @@ func TestSlowMachineIsNoWorseThanAStoppedOne(t *testing.T) {
 }
 
 func TestUnavailableShardDelaysNoOther(t *testing.T) { runProfiles(t, "unavailable-shard") }
+
+// R1050
+func TestHandoverGivesNoWriteAnUnknownOutcome(t *testing.T) { runProfiles(t, "handovers") }

@@ -37,7 +37,7 @@ const (
 // LeaderCall is one call to the node that leads Shards.
 type LeaderCall struct {
 	Shards []*Shard
-	// Repeatable calls are abandoned as soon as one shard has another leader.
+	// Repeatable calls are abandoned as soon as one shard has lost its leader.
 	// Others continue while they can still settle the outcome for any shard.
 	Repeatable bool
 }
@@ -150,7 +150,7 @@ func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelay
 	for start := time.Now(); time.Since(start) < health.getCallTimeout(); {
 		table, changedCount := r.GetTable(), 0
 		for _, called := range call.Shards {
-			if shard := table.FindShard(called.Range.First); shard.Leader != called.Leader && shard.Term > called.Term {
+			if shard := table.FindShard(called.Range.First); hasLostLeader(called, shard, health) {
 				changedCount++
 			} else if health.getSilence() >= leaderCheckDelay {
 				r.RefreshShard(shard)
@@ -161,6 +161,14 @@ func (r *Router) waitForOtherRoute(ctx context.Context, call LeaderCall, isRelay
 			return
 		}
 	}
+}
+
+// hasLostLeader reports whether the leader of called, whose node has health, has another successor in current than
+// the one to which it would hand over while healthy. After such a handover it still answers the calls in progress.
+// Abandoning them would turn each refusal of their retries into OutcomeUnknown.
+func hasLostLeader(called, current *Shard, health *nodeHealth) bool {
+	isHandover := current.Leader == current.preferredLeader && !health.failedProbe.Load() && !health.isSlow.Load()
+	return current.Leader != called.Leader && current.Term > called.Term && !isHandover
 }
 
 // getCallTimeout does not grow while the node commits nothing, or does not answer.

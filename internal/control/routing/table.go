@@ -23,6 +23,8 @@ type Shard struct {
 	Term   uint64
 	// Voters are expected to serve the shard.
 	Voters []transport.NodeID
+	// preferredLeader is the node to which a healthy leader hands over, or 0.
+	preferredLeader transport.NodeID
 	// placed are the nodes that the metadata lists or targets.
 	placed []transport.NodeID
 	// votersIndex is a log index at which Voters was the configuration.
@@ -105,6 +107,7 @@ func (t *Table) applyState(state *metadata.State) *Table {
 	for _, placement := range state.Shards {
 		shard := next.FindShard(placement.Range.First)
 		shard.ID, shard.placed = placement.ID, mergeNodes(placement.Members, placement.Target)
+		shard.preferredLeader = placement.PreferredLeader
 		// A recovered log may be shorter than the one that votersIndex refers to.
 		hasLostVoter := slices.ContainsFunc(shard.Voters, func(node transport.NodeID) bool {
 			return slices.Contains(state.LostNodes, node)

@@ -50,6 +50,7 @@ func addMeasuredProfiles(profiles map[string]profile) map[string]profile {
 	profiles["unavailable-shard"] = profile{
 		func(s *settings) { adjustForMeasurement(s); s.nodeCount, s.shardCount = 6, 2 }, (*cluster).measureShardOutage,
 	}
+	profiles["handovers"] = profile{adjustForMeasurement, (*cluster).restartUnderRefusedWrites}
 	for name := range slownessCatalog {
 		profiles[name] = profile{adjustForMeasurement, func(c *cluster) { c.compareWithStoppedMachine(name) }}
 	}
@@ -90,14 +91,7 @@ func (c *cluster) compareWithStoppedMachine(slowness string) {
 // measureFault sends requests to the machines other than victim, which leads a shard when its fault starts.
 func (c *cluster) measureFault(victim *machine, start func(*machine) (end func())) (onset, steady *measurement) {
 	c.WaitUntilRepaired()
-	c.WaitUntil(victim.name+" leads a shard", func(context.Context) error {
-		for _, shard := range c.GetStatus(victim).Shards {
-			if shard.Leader == victim.name {
-				return nil
-			}
-		}
-		return fmt.Errorf("%s leads none", victim)
-	})
+	c.waitForLeadership(victim)
 	healthy, ids := c.listMembers(victim), listMeasuredIDs(record.FullRange)
 	var requests sync.WaitGroup
 	c.sendMeasuredLoad(healthy, ids, 2*time.Second+rand.N(time.Second), &requests)
@@ -105,6 +99,17 @@ func (c *cluster) measureFault(victim *machine, start func(*machine) (end func()
 	defer start(victim)()
 	defer requests.Wait()
 	return c.sendMeasuredLoad(healthy, ids, onsetDuration, &requests), c.sendMeasuredLoad(healthy, ids, steadyDuration, &requests)
+}
+
+func (c *cluster) waitForLeadership(m *machine) {
+	c.WaitUntil(m.name+" leads a shard", func(context.Context) error {
+		for _, shard := range c.GetStatus(m).Shards {
+			if shard.Leader == m.name {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s leads none", m)
+	})
 }
 
 func listMeasuredIDs(keyRange record.Range) (ids []string) {
