@@ -776,3 +776,5 @@
 - [H1140: a backup by the command of 0.6.0 was restored without its text index](H1140-old-backup-command-loses-text-index.md)
 - [W1120: the import of a later JSON Lines export kept values that the source had removed](W1120-json-export-keeps-removed-values.md)
 - [R1141: a restore into nodes of 0.6.0 silently omitted the text settings](R1141-restore-omits-refused-text-settings.md)
+- [R1050: the return of a leadership gave refused writes an unknown outcome](R1050-handover-gives-unknown-outcome.md)
+- [R1051: `fork` and `recover` took a stalled node for an absent one](R1051-stalled-copy-ends-fork.md)

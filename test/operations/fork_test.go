@@ -2,12 +2,18 @@ package operations
 
 import (
 	"net/http"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 )
+
+func buildForkArguments(node *localcluster.Node, flags ...string) []string {
+	return addConnectTimeout(append([]string{"fork", "--timeout=1m", "--endpoints", node.GRPCAddress}, flags...)...)
+}
 
 func TestForkRunsBesideItsOriginals(t *testing.T) {
 	t.Parallel()
@@ -29,12 +35,11 @@ func TestForkRunsBesideItsOriginals(t *testing.T) {
 			c.putRecords("original", 10)
 			c.waitUntilNotReady(copies[0], "--moved-from "+c.nodes[0].PeerAddress)
 			c.requireNoReadOrWrite(copies[0])
-			require.Contains(t, requireSuccess(t, "status", "--endpoints", copies[0].GRPCAddress), "lagbound fork")
-			requireFailure(t, "fork takes only copies", "fork", "--endpoints", c.nodes[1].GRPCAddress)
+			require.Contains(t, requireSuccess(t, "status", "--timeout=1m", "--endpoints", copies[0].GRPCAddress), "lagbound fork")
+			requireFailure(t, "fork takes only copies", buildForkArguments(c.nodes[1])...)
 
 			for range 2 {
-				arguments := append([]string{"fork", "--endpoints", copies[0].GRPCAddress}, test.flags...)
-				require.Contains(t, requireSuccess(t, arguments...), "Forked.")
+				require.Contains(t, requireSuccess(t, buildForkArguments(copies[0], test.flags...)...), "Forked.")
 			}
 			staging.putRecords("staging", 5)
 			for _, node := range omitted {
@@ -56,6 +61,22 @@ func TestForkRunsBesideItsOriginals(t *testing.T) {
 			require.Equal(t, http.StatusServiceUnavailable, status)
 		})
 	}
+}
+
+// R1051
+func TestForkIsRetryableWhileACopyIsStalled(t *testing.T) {
+	t.Parallel()
+	staging := startClusterWithRecords(t).copyCluster()
+	startNodes(t, staging.nodes...)
+	pauseAndWait(t, staging.nodes[2])
+	waitUntil(t, func(t *assert.CollectT) {
+		status, body := staging.sendRequest(http.MethodPost, staging.nodes[0].GetURL("/v1/fork"), "", "{}")
+		require.Equal(t, http.StatusServiceUnavailable, status, body)
+		require.Contains(t, body, "no copy of n3")
+	})
+	require.NoError(t, staging.nodes[2].Signal(syscall.SIGCONT))
+	requireSuccess(t, buildForkArguments(staging.nodes[0])...)
+	staging.requireHealthy(10)
 }
 
 // A sole replica needs no other node for a majority, so only its address keeps the copy from serving.
@@ -84,7 +105,7 @@ func TestRepeatedForkReportsThatItsOnlyVoterWaits(t *testing.T) {
 	c.Kill()
 	copied := newCopiedNode(t, c.nodes[0])
 	startNodes(t, copied)
-	fork := []string{"fork", "--without", "n2,n3", "--endpoints", copied.GRPCAddress}
+	fork := buildForkArguments(copied, "--without", "n2,n3")
 	requireSuccess(t, fork...)
 	copied.Kill()
 	rebootNodes(t, copied)

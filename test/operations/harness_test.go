@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,9 +85,17 @@ func runCommand(arguments ...string) (int, string) {
 	return status, stdout + stderr
 }
 
+// addConnectTimeout lets a command outlast a stall of its endpoint on a busy machine.
+func addConnectTimeout(arguments ...string) []string {
+	if index := slices.Index(arguments, "--endpoints"); index >= 0 {
+		return slices.Insert(slices.Clone(arguments), index, "--connect-timeout", clustertest.WaitTimeout.String())
+	}
+	return arguments
+}
+
 func requireSuccess(t *testing.T, arguments ...string) string {
 	t.Helper()
-	status, output := runCommand(arguments...)
+	status, output := runCommand(addConnectTimeout(arguments...)...)
 	require.Zero(t, status, output)
 	return output
 }

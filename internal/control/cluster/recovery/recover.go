@@ -178,7 +178,7 @@ func (r *recovery) inspectSurvivors(ctx context.Context) (*recoveryPlan, error) 
 	}
 	if err != nil {
 		silent := slices.DeleteFunc(slices.Clone(r.survivors), func(node transport.NodeID) bool { return responses[node] != nil })
-		return nil, r.newAbsenceError(silent, ": "+err.Error())
+		return nil, r.newAbsenceError(silent, err)
 	}
 	for _, response := range responses {
 		if len(response.ResponsiveNodes) > 0 {

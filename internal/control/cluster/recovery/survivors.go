@@ -29,14 +29,14 @@ func (r *recovery) locateSurvivors(ctx context.Context) error {
 		}
 	}
 	c.config.Discoverer.ResolveSeeds()
-	cause := ""
+	var cause error
 	for _, addresses := range [][]string{known, c.config.Discoverer.ListSeeds()} {
 		if len(r.listUnlocated()) == 0 {
 			break
 		}
 		peers, err := c.config.Discoverer.IdentifyNodes(ctx, addresses)
-		if err != nil && cause == "" {
-			cause = ": " + err.Error()
+		if cause == nil || transport.IsUnanswered(err) {
+			cause = err
 		}
 		for _, peer := range peers {
 			if !slices.Contains(r.survivors, peer.NodeID) || !r.command.Includes(self, peer) {
@@ -71,12 +71,20 @@ func (r *recovery) formatNames(ids ...transport.NodeID) string {
 	return strings.Join(slices.Sorted(slices.Values(r.state.ListNames(ids))), ", ")
 }
 
-func (r *recovery) newAbsenceError(ids []transport.NodeID, suffix string) error {
+// newAbsenceError is retryable if cause, which may be nil, is a process that has not answered. That may be a stalled survivor.
+func (r *recovery) newAbsenceError(ids []transport.NodeID, cause error) error {
+	code, suffix := apierror.InvalidArgument, ""
+	if cause != nil {
+		suffix = ": " + cause.Error()
+	}
+	if transport.IsUnanswered(cause) {
+		code = apierror.Unavailable
+	}
 	if r.command == identity.Fork {
-		return apierror.New(apierror.InvalidArgument, "no copy of %s waits at an address in this node's --join; "+
+		return apierror.New(code, "no copy of %s waits at an address in this node's --join; "+
 			"start those copies at new peer addresses, or name them in --without%s", r.formatNames(ids...), suffix)
 	}
-	return apierror.New(apierror.InvalidArgument, "every node that is not in lost_nodes must take part, but %s did not; "+
+	return apierror.New(code, "every node that is not in lost_nodes must take part, but %s did not; "+
 		"start them on this release, with --moved-from at a new address, or list them%s", r.formatNames(ids...), suffix)
 }
 
