@@ -93,8 +93,10 @@ func TestIndexComesFromTheOtherSurvivorIfTheSenderFails(t *testing.T) {
 			}
 			c, survivors, spare := startWithSpare(t, 5602, 3)
 			sender := c.pauseTransfer(survivors)
+			// The status lists learners too. A shard removes the lost node only after the spare's promotion.
 			c.waitForStatus(sender, "the spare votes", func(status *lagboundv1.StatusResponse) bool {
-				return countReplicasOn(status, spare) == 3
+				return countReplicasOn(status, spare) == 3 && countReplicasOn(status, survivors...) == 6 &&
+					!slices.ContainsFunc(status.Shards, func(shard *lagboundv1.ShardStatus) bool { return len(shard.Replicas) > 3 })
 			})
 			spare.waitForNewLogMessage(installedIndexMessage, func() {
 				c.getNodes(sender, spare)[0].heal()
