@@ -8,4 +8,4 @@
 
 **Fix.** That file uses only the space that deletes do not need, like an index checkpoint (B976).
 
-**Test.** Only the tester's script, on a real ext4, has shown this fix. The file system has the tests of B976.
+**Test.** `TestTermStatisticsWithoutSpaceStopNoDelete` gives that file `ENOSPC` in a running node. The limit to the surplus has the tests of B976.
