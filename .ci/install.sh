@@ -61,5 +61,6 @@ for pid in "${installer_pids[@]}"; do
   wait "$pid"
 done
 if [[ ${CI:-} == true ]]; then
-  hash chromium promtool # Fails if either is missing, so that CI skips no test.
+  # Fails if one is missing, so that CI skips no test.
+  hash chromium promtool weed ip nft strace mkfs.ext4 mkfs.xfs qemu-aarch64
 fi

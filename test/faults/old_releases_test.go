@@ -14,6 +14,7 @@ import (
 
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // runWithOldReleases runs test on a cluster of each release that cannot run beside the current one.
@@ -27,7 +28,7 @@ func runWithReleases(t *testing.T, variables []string, test func(c *testCluster,
 	for _, variable := range variables {
 		t.Run(variable, func(t *testing.T) {
 			if os.Getenv(variable) == "" {
-				t.Skip("runs with " + variable)
+				testtier.SkipOutsideCI(t, "runs with "+variable)
 			}
 			t.Parallel()
 			c := startCluster(t, clusterConfig{binary: os.Getenv(variable), omitsLists: true})

@@ -33,9 +33,17 @@ func TestClientOfThePreviousReleaseWorks(t *testing.T) {
 	inputPath, backupPath := filepath.Join(directory, "titles.csv"), filepath.Join(directory, "backup")
 	require.NoError(t, os.WriteFile(inputPath, []byte("id,title\na,new\n"), 0o600))
 	require.Contains(t, runCommand("import --payload-columns title "+inputPath), "Imported rows: 1. Rejected rows: 0.")
-	runCommand(`purge --wait --filter {"price":{"exists":false}}`)
+	const purge = `purge --filter {"price":{"exists":false}}`
+	runCommand(purge)
 	runCommand("index drop seller")
+	runCommand("backup " + backupPath + "-beside-purge")
+	runCommand(purge + " --wait")
 	runCommand("backup " + backupPath)
+
+	runCommand = startNode()
+	runCommand("restore --replicas 1 " + backupPath + "-beside-purge")
+	require.Contains(t, runCommand("get a --json"), `"title":"new"`)
+	require.Regexp(t, `"record_count":[12]\b`, runCommand("verify --json"))
 
 	runCommand = startNode()
 	runCommand("restore --replicas 1 " + backupPath)

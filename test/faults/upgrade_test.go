@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/base/faultinject"
 	"github.com/lagbound/lagbound/internal/base/safefile"
 	"github.com/lagbound/lagbound/internal/base/version"
@@ -24,6 +25,7 @@ import (
 	"github.com/lagbound/lagbound/test/checker"
 	"github.com/lagbound/lagbound/test/clustertest"
 	"github.com/lagbound/lagbound/test/driver"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 var previousBinary = flag.String("previous-binary", os.Getenv("LAGBOUND_PREVIOUS_BINARY"),
@@ -41,7 +43,7 @@ var mixedReleaseFaults = []string{
 // prepareUpgrade returns the current binary, or skips the test without -previous-binary.
 func prepareUpgrade(t *testing.T) string {
 	if *previousBinary == "" {
-		t.Skip("runs with -previous-binary")
+		testtier.SkipOutsideCI(t, "runs with -previous-binary")
 	}
 	binary, err := buildDefault()
 	require.NoError(t, err)
@@ -294,6 +296,26 @@ func TestNodeThatMissedTheUpgradeReturns(t *testing.T) {
 	absent.restartWith(currentBinary)
 	c.waitUntilFinalized()
 	c.Converge()
+}
+
+// A node that dropped parts would apply their operations without an idempotency key.
+func TestPreviousReleaseRefusesNewRequestFields(t *testing.T) {
+	prepareUpgrade(t)
+	t.Parallel()
+	c := startCluster(t, clusterConfig{binary: *previousBinary})
+	c.Write(c.getNodes(), newPut("a", checker.Content{Seller: "s1"}))
+	c.WaitUntil("the write is refused for its parts", func(ctx context.Context) error {
+		_, err := c.nodes[0].client.Service.Write(ctx, &lagboundv1.WriteRequest{
+			Operations: []*lagboundv1.Operation{{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: "a"}},
+			Parts:      []*lagboundv1.WritePart{{OperationCount: 1, IdempotencyKey: "key"}},
+		})
+		require.Error(t, err)
+		if strings.Contains(err.Error(), "which this node's release does not support") {
+			return nil
+		}
+		return err
+	})
+	c.ReadAllKeys()
 }
 
 func TestLastOutdatedNodeIsDecommissioned(t *testing.T) {

@@ -11,12 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // runEarlierCommand runs the binary that the environment variable names, and skips the test if that is unset.
 func (c *testCluster) runEarlierCommand(variable, commandLine, stdin string) (string, error) {
 	if os.Getenv(variable) == "" {
-		c.t.Skip("needs " + variable)
+		testtier.SkipOutsideCI(c.t, "needs "+variable)
 	}
 	command := exec.CommandContext(c.t.Context(), os.Getenv(variable), strings.Fields(c.addFlags(commandLine))...)
 	command.Stdin = strings.NewReader(stdin)

@@ -35,10 +35,7 @@ func (c *searchCluster) fillWithInflectedText() {
 				Fields: client.Fields{"title": client.Text(strings.Join(words, " ")), "price": client.Int64(int64(number % 100))},
 			})
 		}
-		response, err := c.client.Write(c.t.Context(), request)
-		require.NoError(c.t, err)
-		if err := client.GetFirstError(response); err != nil {
-			c.requireLastFailure("CAPACITY_EXCEEDED", client.GetCode(err) == client.CapacityExceeded, err.Error())
+		if !c.writeUnlessFull(request.Operations) {
 			return
 		}
 	}

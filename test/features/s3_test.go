@@ -16,6 +16,7 @@ import (
 	"github.com/lagbound/lagbound/internal/cli/backup"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const s3Identities = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
@@ -25,7 +26,8 @@ const s3Identities = `{"identities": [{"name": "test", "actions": ["Admin", "Rea
 func startSeaweedFS(t *testing.T) string {
 	binary, err := exec.LookPath("weed")
 	if err != nil {
-		t.Skip("weed (SeaweedFS) is not on PATH; `micromamba create -p DIR -c conda-forge seaweedfs` installs it in DIR/bin")
+		testtier.SkipOutsideCI(t,
+			"weed (SeaweedFS) is not on PATH; `micromamba create -p DIR -c conda-forge seaweedfs` installs it in DIR/bin")
 	}
 	directory := t.TempDir()
 	identitiesPath := filepath.Join(directory, "identities.json")

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,19 +41,32 @@ func newLongTextPuts(random *rand.Rand, start, count int) (puts []*lagboundv1.Op
 func (c *testCluster) fillWithText(random *rand.Rand, start int) (end int) {
 	const batchSize = 200
 	for ; ; start += batchSize {
-		response, err := c.client.Write(c.t.Context(), &lagboundv1.WriteRequest{
-			Operations: newLongTextPuts(random, start, batchSize),
-		})
-		require.NoError(c.t, err)
-		if err := client.GetFirstError(response); err != nil {
-			c.requireLastFailure("CAPACITY_EXCEEDED", client.GetCode(err) == client.CapacityExceeded, err.Error())
+		if !c.writeUnlessFull(newLongTextPuts(random, start, batchSize)) {
 			return start + batchSize
 		}
 	}
 }
 
+// writeUnlessFull returns false after CAPACITY_EXCEEDED. A single node has no election and gets no hedge, so only
+// a timeout can give it an unknown outcome. The shortest is a leader's 5 s.
+func (c *testCluster) writeUnlessFull(operations []*lagboundv1.Operation) bool {
+	const minStallDuration = time.Second
+	start := time.Now()
+	response, err := c.client.Write(c.t.Context(), &lagboundv1.WriteRequest{Operations: operations})
+	duration := time.Since(start)
+	require.NoError(c.t, err)
+	if err = client.GetFirstError(response); err == nil {
+		return true
+	}
+	if len(c.GetNodes()) == 1 && duration < minStallDuration {
+		require.Equal(c.t, client.CapacityExceeded, client.GetCode(err), "after %s: %v", duration, err)
+	}
+	c.requireLastFailure("CAPACITY_EXCEEDED", client.GetCode(err) == client.CapacityExceeded, err.Error())
+	return false
+}
+
 // requireLastFailure requires that an operation's last attempt failed with codeName. The operation has that code,
-// unless a leader change has left the outcome of an earlier attempt unknown.
+// unless a timeout, a hedge or the failure of a leader has left the outcome of an earlier attempt unknown.
 func (c *testCluster) requireLastFailure(codeName string, hasCode bool, message string) {
 	if !hasCode {
 		require.Regexp(c.t, "an attempt may have been applied, and .* failed with "+codeName, message)

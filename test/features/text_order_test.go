@@ -38,10 +38,7 @@ func startFullGroupedNode(t *testing.T, memoryLimit int64) (c *testCluster, reco
 				Fields: client.Fields{"title": client.Text(string(title)), "banner": client.Text("winter"), "price": client.Int64(1)},
 			})
 		}
-		response, err := c.client.Write(t.Context(), &lagboundv1.WriteRequest{Operations: puts})
-		require.NoError(t, err)
-		if err := client.GetFirstError(response); err != nil {
-			c.requireLastFailure("CAPACITY_EXCEEDED", client.GetCode(err) == client.CapacityExceeded, err.Error())
+		if !c.writeUnlessFull(puts) {
 			return c, c.requireAllTextsMatch()
 		}
 	}

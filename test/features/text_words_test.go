@@ -15,6 +15,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // startEnglishCluster has the text fields title and description, and two shards.
@@ -151,7 +152,7 @@ func TestLaterPageKeepsItsTermsAfterARebuild(t *testing.T) {
 // startPreviousEnglishCluster returns nodes of the previous release, and the path of this one.
 func startPreviousEnglishCluster(t *testing.T, config localcluster.Config) (c *searchCluster, currentBinary string) {
 	if config.Binary = os.Getenv("LAGBOUND_PREVIOUS_BINARY"); config.Binary == "" {
-		t.Skip("needs LAGBOUND_PREVIOUS_BINARY")
+		testtier.SkipOutsideCI(t, "needs LAGBOUND_PREVIOUS_BINARY")
 	}
 	return startEnglishCluster(t, config, uint32(config.NodeCount)), os.Args[0]
 }

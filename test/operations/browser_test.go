@@ -18,6 +18,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/test/clustertest"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // foreignHost resolves to the loopback address in the browser, and no other name resolves.
@@ -31,7 +32,7 @@ type browser struct {
 func startBrowser(t *testing.T) browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not on PATH")
+		testtier.SkipOutsideCI(t, "chromium is not on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
 		chromedp.Flag("no-proxy-server", true),

@@ -16,6 +16,7 @@ import (
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/cli/localcluster"
 	"github.com/lagbound/lagbound/internal/node"
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 const release050Variable = "LAGBOUND_BINARY_0_5_0"
@@ -188,7 +189,7 @@ func getPreviousBinary(t *testing.T) string { return getReleaseBinary(t, "LAGBOU
 func getReleaseBinary(t *testing.T, variable string) string {
 	binary := os.Getenv(variable)
 	if binary == "" {
-		t.Skip("needs a binary in " + variable)
+		testtier.SkipOutsideCI(t, "needs a binary in "+variable)
 	}
 	return binary
 }

@@ -32,6 +32,9 @@ const repositoryRoot = "../.."
 // It does not bound the whole run, whose duration depends on the seed and on the machine's load.
 const logIdleTimeout = 2 * time.Minute
 
+// maxLogBytes ends a run that keeps logging while its clock stands still. Unlike a duration, it does not depend on the load.
+const maxLogBytes = 64 << 20
+
 var (
 	seeds           = driver.SeedRange{First: 1, Last: 48}
 	outputDirectory = flag.String("output", "", "absolute path of a directory that keeps the program and every log")
@@ -87,22 +90,25 @@ func buildProgram(name string, patches []overlay.Patch) (string, error) {
 
 func requireProgram(t *testing.T, build func() (string, error)) string {
 	program, err := build()
-	if errors.Is(err, overlay.ErrCachedToolchain) && os.Getenv("CI") != "true" {
-		t.Skip(err)
+	if errors.Is(err, overlay.ErrCachedToolchain) {
+		testtier.SkipOutsideCI(t, err.Error())
 	}
 	require.NoError(t, err)
 	return program
 }
 
-// watchedLog restarts idleTimer at every write.
+// watchedLog restarts idleTimer at every write, and expires it at maxLogBytes.
 type watchedLog struct {
 	content   []byte
 	idleTimer *time.Timer
 }
 
 func (l *watchedLog) Write(data []byte) (int, error) {
-	l.idleTimer.Reset(logIdleTimeout)
-	l.content = append(l.content, data...)
+	if l.content = append(l.content, data...); len(l.content) < maxLogBytes {
+		l.idleTimer.Reset(logIdleTimeout)
+	} else {
+		l.idleTimer.Reset(0)
+	}
 	return len(data), nil
 }
 

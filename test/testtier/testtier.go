@@ -51,3 +51,12 @@ func RequireLong(t testing.TB) {
 		t.Skip("needs -tags long")
 	}
 }
+
+// SkipOutsideCI is for a test that lacks a program or file which .ci/run provides. If CI is "true", the test fails.
+func SkipOutsideCI(t testing.TB, reason string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatal("CI must not skip this test:", reason)
+	}
+	t.Skip(reason)
+}

@@ -9,13 +9,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lagbound/lagbound/test/testtier"
 )
 
 // readPackageFile skips the test unless the Debian package that has path is installed.
 func readPackageFile(t *testing.T, packageName, path string) string {
 	content, err := os.ReadFile(path)
 	if os.IsNotExist(err) {
-		t.Skipf("needs %s of the package %s", path, packageName)
+		testtier.SkipOutsideCI(t, "needs "+path+" of the package "+packageName)
 	}
 	require.NoError(t, err)
 	return string(content)
