@@ -201,6 +201,73 @@ The figure for `churn` is missing, because my script's timeout ended that phase.
 Writes now yield to reads, and several rules for slow nodes and outages are new. All were tuned on processes of one machine.
 At full size, do they lower the burst's refusals, and what do they cost? Does the cluster serve again by itself after all machines lose power at peak traffic?
 
+These were 70 further machines of that kind, and none was left out. Their hosts withheld 18% in the burst, and seven machines also waited for their disks for over a fifth of the time.
+
+**This run is much worse than run 2, and it found a regression.** In the load, [H1070](bugs/H1070-bulk-load-replaces-slower-nodes.md) had five slower machines replaced for good, and a sixth in the burst.
+So the job began on 58 nodes without a spare. Zone 1 had 18 nodes for 20 copysets, and the shards of two copysets were split and scattered over it.
+H1070 is fixed, but the budget allowed no further run at this size. **The release's figures at full size are therefore unknown**, and this run cannot separate H1070 from the other changes or from its machines.
+
+### Phases
+
+| phase | limit, as in run 1 | half of the machines | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| load | about 65 s | 526 s | 644 s | 752 s | A slower machine, which lost 43% of its time. Another, with a slow disk too, was still 700 s behind in the burst. |
+| repair of the lost machine | 80 s with a spare | | | not comparable | There was no spare. Its shards were split among its zone, beside the moves of the sixth slow node. |
+| purge of 32,000,000 | 3 s, or 20 s at the measured cost | 349 s | 361 s | over 361 s | Waiting for others. Four of the seven jobs ran in about 175 s. The fifth yielded to the writes from the zone's loss until the traffic ended, and the rest then took 25 s. |
+| return of the zone | not counted | 25 s | 35 s | 71 s | A slower machine, which lost 45% of its time |
+
+A create took 337 µs of CPU time, against 323 in run 2.
+
+### What the machines did
+
+| phase | node | node, in the kernel | tunnel and others | withheld by the host | idle, disk pending | idle | packets sent/s | disk reads/s |
+|---|---|---|---|---|---|---|---|---|
+| load | 32, 43 | 4, 8 | 2, 5 | 12, 43 | 1, 2 | 49, 83 | 8,670, 21,772 | 92, 415 |
+| steady | 24, 46 | 7, 10 | 6, 15 | 23, 53 | 7, 55 | 32, 89 | 19,548, 59,974 | 3,658, 8,717 |
+| burst | 30, 51 | 8, 13 | 6, 17 | 18, 60 | 7, 48 | 31, 96 | 19,552, 74,699 | 2,848, 6,887 |
+| repair | 29, 50 | 7, 11 | 7, 16 | 14, 50 | 4, 26 | 40, 98 | 18,846, 81,932 | 1,450, 3,081 |
+| purge | 32, 52 | 7, 11 | 7, 15 | 13, 47 | 3, 35 | 39, 96 | 18,749, 58,865 | 1,273, 2,773 |
+| silent zone | 21, 60 | 4, 11 | 6, 13 | 8, 53 | 3, 41 | 58, 99 | 14,590, 49,056 | 650, 1,995 |
+| its return | 29, 56 | 7, 12 | 7, 12 | 14, 54 | 4, 39 | 40, 97 | 17,830, 54,260 | 1,261, 2,542 |
+
+The means include the five replaced machines, which were idle.
+
+### Requests
+
+| period | write | search | the floor | sorted query | key read | writes refused | reads unserved |
+|---|---|---|---|---|---|---|---|
+| steady, 24 s | 571, 2,247 | 202, 1,103 | 74, 162 | 312, 1,624 | 23, 528 | 6.5% | 6,349 |
+| burst, 36 s | 568, 2,015 | 127, 1,587 | 45, 115 | 229, 1,961 | 15, 86 | 6.6% | 67,723 |
+| burst with a lost machine, 36 s | 566, 4,497 | 145, 1,150 | 54, 129 | 277, 2,910 | 14, 77 | 3.1% | 109,969 |
+| repair, 96 s | 87, 885 | 68, 338 | 36, 98 | 106, 517 | 10, 62 | 0.03% | 6,272 |
+| purge, 133 s | 77, 404 | 69, 248 | 39, 101 | 114, 448 | 11, 54 | 0 | 176 |
+| with a crash, 36 s | 100, 777 | 72, 438 | 54, 138 | 118, 1,212 | 12, 73 | 0.005% | 5,748 |
+| with a slow machine, 30 s | 87, 564 | 53, 165 | 31, 77 | 90, 300 | 9, 41 | 0.11% | 0 |
+| with a silent zone, 54 s | 1,722, 7,664 | 192, 3,052 | 31, 138 | 568, 4,395 | 15, 120 | 8.2% | 189,181 |
+| with its return, 90 s | 285, 13,959 | 99, 2,994 | 48, 134 | 199, 1,809 | 11, 86 | 3.2% | 106,888 |
+| **all, 546 s** | 490, 6,967 | 82, **1,145** | | 133, 1,666 | 12, 82 | **2.9%** | **492,306** |
+
+**It does not count.** It refused 15% of the searches and 23% of the sorted queries. There was no violation and no unresolved write, the lag stayed under 4.4 s, and recall was at least 0.988 under load and 0.995 at rest.
+The tombstones had not returned to 0 within the 15 s that the budget allowed. Alone, and while replicas still moved, a search of the mix took 41 ms of CPU time, and a sorted query 30 ms.
+
+**One node caused most of the burst's refusals.** Its copyset had lost one member to H1070, and the other was slow. So it led nine shards, sent 75,000 packets a second,
+and refused 62% of all refused write calls. Nearly half of those were for `read_delay`, which did not keep its queries served. In the silent zone, the busiest nodes were of the two scattered copysets and of zone 1.
+
+### The power loss of all machines
+
+The same cluster then got the burst again, and all 63 machines lost power 15 s into it. They started 2 to 5 s later, without their page caches and run directories. One node was still lost, and replicas were still moving.
+The data was on a disk whose unsynced writes survive that fault, because the one that loses them holds only 8 GiB.
+
+| after the start | |
+|---|---|
+| Half of the nodes were ready. | 38 s |
+| The slowest needed node had opened its storage. | 52 s |
+| 90% of the nodes were ready. | 56 s |
+| Searches and whole batches of writes succeeded again, without any command. | about 57 s |
+
+Of the key reads that were sent from 27 to 42 s after the start, 82% were served. No write was unresolved, and 2,159,435 ids, or 0.5%, were read back as expected. `verify` could not finish, because a replica was still being built.
+Two nodes advised `resume` without the node that was really lost, and none without a running one.
+
 ## What stands in the way
 
 | gap | the measurement that shows it | what would close it |
@@ -209,7 +276,8 @@ At full size, do they lower the burst's refusals, and what do they cost? Does th
 | A scan costs about 1.2 ms at 20,000,000 rows, and a sorted one 0.7 ms, mostly outside the index. | 24.1 and 14.7 ms over 20 nodes. On 30 nodes of 3,000,000, search p50 is within 1.2x of the floor, and here it is 1.4 to 2.4x. | Fewer barrier packets, and fewer attached records that miss the page cache |
 | A sorted query passes its barrier before its scan, and waits for the whole apply queue. | Its p50 is 1.4 to 1.9 times a search's. | A barrier beside the scan, as searches have |
 | The machines' own floor | Its p99 was 70 to 115 ms in most windows, so the limit of 150 ms leaves the product 1.3 to 2 times the bare messages. The physical limit of 7 ms is a fifth of the floor's p50. | Dedicated cores |
+| The same copyset decides whether the job counts, and its luck differs between runs. | Runs 2 and 3 refused 0.9% and 19% of the queries, while the mean machine was a third idle in both. | The same |
 | The builder's chunks wait for their slowest worker. | In the load, the nodes were 40% idle while half of the writes were refused. | [One loop per batch](text-beside-the-graph.md) |
 | A purge job advances at the pace of its slowest shard, and jobs do not overlap. | 295 s, with every machine done within 24 s of the others | Jobs that overlap |
 
-Not tried on these machines: 768 dimensions, text and results pages, hot keys, near-duplicates, and real power losses. [hard-traffic.md](hard-traffic.md) has some of those as processes of one machine.
+Not tried on 60 machines: 768 dimensions, text and results pages, hot keys, near-duplicates, and the loss of unsynced writes. [hard-traffic.md](hard-traffic.md) has some of those as processes of one machine.
