@@ -13,7 +13,7 @@
 
 **What failed.** The second part was first one exchange of identities with those members before the confirmation. That closed only the race with a reachable survivor, and added up to 2 s to every reboot.
 
-**Tests.** `TestLostNodesAwaitASurvivorThatIsNoVoter`, `TestLostNodesAwaitASurvivorThatIsNoMember` and `TestOnlyARebootOfAllVotersAwaitsAReplacedMember`.
+**Tests.** `TestLostNodesAwaitASurvivorThatIsNoVoter`, `TestLostNodesAwaitASurvivorThatIsNoMember` and `TestOnlyARebootOfAMajorityAwaitsAReplacedMember`.
 `TestResumeUndoesTheStopForARecoveredCopy` ran `resume` beside the running copy. It now requires a refusal there, stops the copy as the manual says, and keeps its assertions.
 
 **Cost.** After a power loss of all nodes, a dead member whose replicas were re-created makes the cluster wait for `resume`, unless it was decommissioned. Release 0.6.0 served then.

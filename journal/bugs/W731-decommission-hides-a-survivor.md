@@ -49,5 +49,8 @@ Release 0.6.0 promised C without this exception, and had the same fault.
 | Await it until a second command, or for some time | That only lengthens step 1. |
 | Let `recover` refuse a decommissioned node | A node that has learned of its removal already exits at each start. n0 has received nothing since it stopped. |
 
+A model tester found the same for a survivor that an empty node had replaced under its name (W1100). That is another way to remove a dead node in step 1, so the proof covers it.
+`w1100_lost_nodes_serve_after_replacing_the_survivor.py` shows it.
+
 A contact with the recovered cluster does stop the lost nodes for good, as `TestLostNodesAwaitASurvivorThatIsNoMember` shows.
 `w731_lost_nodes_serve_after_decommissioning_the_survivor.py` is execution 2, and is expected to fail.

@@ -135,18 +135,21 @@ func TestLostNodesAwaitASurvivorThatIsNoVoter(t *testing.T) {
 	c.requireNoResumeAdvice(spare, "the cluster was recovered at "+survivor.PeerAddress)
 }
 
-func TestOnlyARebootOfAllVotersAwaitsAReplacedMember(t *testing.T) {
+// W1103
+func TestOnlyARebootOfAMajorityAwaitsAReplacedMember(t *testing.T) {
 	t.Parallel()
 	c, running := startClusterWithReplacedMember(t)
-	killNodes(running[1:]...)
-	rebootNodes(t, running[1:]...)
+	killNodes(running[0])
+	rebootNodes(t, running[0])
 	waitUntilNodesAreReady(t, running...)
-	killNodes(running...)
-	rebootNodes(t, running...)
-	c.waitUntilNotReady(running[0], "lagbound resume --without n1`")
-	requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
-	waitUntilNodesAreReady(t, running...)
-	require.Len(t, c.readVersions("a", 10), 10)
+	for _, rebooted := range [][]*localcluster.Node{running[:2], running} {
+		killNodes(rebooted...)
+		rebootNodes(t, rebooted...)
+		c.waitUntilNotReady(running[0], "lagbound resume --without n1`")
+		requireSuccess(t, "resume", "--without", "n1", "--endpoints", running[0].GRPCAddress)
+		waitUntilNodesAreReady(t, running...)
+		require.Len(t, c.readVersions("a", 10), 10)
+	}
 }
 
 // 690

@@ -46,7 +46,7 @@ type ConfirmationConfig struct {
 	// ListExtraWitnesses, which may be nil, returns nodes that every replica awaits besides its voters. It must not block.
 	ListExtraWitnesses func() []transport.NodeID
 	// ListReplacedMembers, which may be nil, returns nodes whose disks a recovery of a group in which they do not vote may
-	// have continued from. A replica awaits them if all its voters are unconfirmed too. It must not block.
+	// have continued from. A replica awaits them unless a majority of its voters is confirmed. It must not block.
 	ListReplacedMembers func() []transport.NodeID
 	// GetStoredKeyFractions bounds the fraction of all keys that each member has replicas of, with the key 0 for former
 	// members. It or its result may be nil if that is unknown.

@@ -203,7 +203,7 @@ func (h *Host) confirmAbsentReplicas(ctx context.Context) bool {
 // confirmWithAll needs every witness, because any of them may be the only one that has counted a forgotten vote or append.
 func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.NodeID) bool {
 	replies, isComplete := round.storeEpochOnAll(witnesses)
-	lacksReplacedMembers := isComplete && !g.excludesRecovery(round, replies)
+	lacksReplacedMembers := isComplete && !g.excludesRecovery(round, replies, len(witnesses))
 	g.confirmationAttempt.lacksReplacedMembers.Store(lacksReplacedMembers)
 	if isComplete = isComplete && !lacksReplacedMembers; isComplete {
 		floors := voteFloors{}
@@ -216,11 +216,21 @@ func (g *Group) confirmWithAll(round confirmationRound, witnesses []transport.No
 	return isComplete
 }
 
-// excludesRecovery keeps the voters of a group from confirming each other after they were all lost, and powered off.
-// Unless one of the witnesses in replies has kept running, the survivor may be a member that they had replaced.
-func (g *Group) excludesRecovery(round confirmationRound, replies map[transport.NodeID]epochReply) bool {
-	isRunning := func(reply epochReply) bool { return !slices.Contains(reply.unconfirmedGroups, uint64(g.id)) }
-	if len(replies) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(replies)), isRunning) {
+// hasConfirmedMajority reports whether the nodes in replies that have a confirmed replica of group id are a majority of voterCount.
+func hasConfirmedMajority(replies map[transport.NodeID]epochReply, id membership.GroupID, voterCount int) bool {
+	confirmedCount := 0
+	for _, reply := range replies {
+		if _, hasReplica := reply.lastEntries[uint64(id)]; hasReplica && !slices.Contains(reply.unconfirmedGroups, uint64(id)) {
+			confirmedCount++
+		}
+	}
+	return 2*confirmedCount > voterCount
+}
+
+// excludesRecovery keeps the voters of a group from forming a majority again after a recovery has given them up.
+// Unless a majority has kept running, the survivor may be a member that has the group's keys and is no voter.
+func (g *Group) excludesRecovery(round confirmationRound, replies map[transport.NodeID]epochReply, witnessCount int) bool {
+	if len(replies) == 0 || hasConfirmedMajority(replies, g.id, witnessCount+1) {
 		return true
 	}
 	replaced := g.host.listReplacedMembers()
@@ -271,11 +281,8 @@ func (h *Host) confirmWithMajority(
 		}
 		// An unconfirmed voter, or one without its replica, may be a copy, whose original would lack the epoch.
 		replies := round.storeEpoch(answering)
-		maps.DeleteFunc(replies, func(voter transport.NodeID, reply epochReply) bool {
-			_, hasReplica := reply.lastEntries[uint64(id)]
-			return !slices.Contains(voters, voter) || !hasReplica || slices.Contains(reply.unconfirmedGroups, uint64(id))
-		})
-		if 2*len(replies) > len(voters) {
+		maps.DeleteFunc(replies, func(voter transport.NodeID, _ epochReply) bool { return !slices.Contains(voters, voter) })
+		if hasConfirmedMajority(replies, id, len(voters)) {
 			return voteFloors{node: applied}
 		}
 		break

@@ -121,24 +121,22 @@ func (s *State) GetStoredKeyFractions() map[transport.NodeID]float64 {
 }
 
 // ListReplacedMembers returns the members that can take part in a recovery of a group in which they do not vote.
-// Those have replicas that are assigned elsewhere, or may not know that other nodes have left.
+// Those have replicas that are assigned elsewhere or do not vote yet, or may not know that other nodes have left.
 // Until the upgrade is finalized, nothing records former replicas, so any member may have some.
 func (s *State) ListReplacedMembers() (nodes []transport.NodeID) {
 	if !s.IsActive(version.FormerReplicas) {
 		return ListNodeIDs(s.ListNonVacantNodes())
 	}
-	isTarget, isLeaving := map[transport.NodeID]bool{}, map[transport.NodeID]bool{}
+	isTarget, isMoving := map[transport.NodeID]bool{}, map[transport.NodeID]bool{}
 	for _, group := range s.ListGroups() {
 		for _, id := range group.listHolders() {
-			if slices.Contains(group.Target, id) {
-				isTarget[id] = true
-			} else {
-				isLeaving[id] = true
-			}
+			isAssigned := slices.Contains(group.Target, id)
+			isTarget[id] = isTarget[id] || isAssigned
+			isMoving[id] = isMoving[id] || !isAssigned || !slices.Contains(group.Members, id)
 		}
 	}
 	for _, node := range s.ListNonVacantNodes() {
-		isReplaced := isLeaving[node.ID] || s.FormerKeyFractions[node.ID] > 0 || !isTarget[node.ID] && !node.IsSpare
+		isReplaced := isMoving[node.ID] || s.FormerKeyFractions[node.ID] > 0 || !isTarget[node.ID] && !node.IsSpare
 		if isReplaced || isTarget[node.ID] && s.FormerKeyFractions[departedMembers] > 0 {
 			nodes = append(nodes, node.ID)
 		}

@@ -99,7 +99,8 @@ func TestMemberIsReplacedFromTheMoveOfItsFirstReplica(t *testing.T) {
 	require.Empty(t, state.ListReplacedMembers())
 
 	state.Shards[0].Target = next
-	require.Equal(t, []transport.NodeID{1}, state.ListReplacedMembers(), "the group may already have removed node 1")
+	require.Equal(t, []transport.NodeID{1, 3}, state.ListReplacedMembers(),
+		"the group may already have removed node 1, and have sent its snapshot to node 3 (W1102)")
 
 	moved := state.Clone()
 	moved.Shards[0].Members = next
@@ -115,6 +116,7 @@ func TestKeysOfADepartedNodeCountUntilEveryMemberReports(t *testing.T) {
 	}}
 	state := previous.Clone()
 	state.Nodes, state.Shards[0].Target = state.Nodes[1:], []transport.NodeID{3}
+	state.Shards[0].Members, state.Shards[1].Members = state.Shards[0].Target, state.Shards[1].Target
 	state.RecordFormerReplicas(previous)
 	state.ObserveFormerReplicas(map[transport.NodeID]*peerpb.NodeReport{3: {}})
 	require.Equal(t, map[transport.NodeID]float64{departedMembers: 0.5, 2: 0.5, 3: 0.5}, state.GetStoredKeyFractions())
