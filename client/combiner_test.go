@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -41,9 +42,11 @@ func newCombiningClient(t *testing.T, config Config, node *fakeNode, otherAddres
 	client.pool.binding.acceptsWriteParts.Store(true)
 	client.combiner.MaxInterval = 30 * time.Second
 	partition := leaderPartition{commands: []shardCommand{{operationCount: 1, hasPutOrPatch: true}}}
+	key := partition.getQueueKey(t.Context(), client.pool.configured[0])
+	key.timeoutClass = classifyTimeout(config.Timeout)
 	var queue *writeQueue
 	for range combining.ConcurrentCallCount + 1 {
-		queue = client.combiner.Join(partition.getQueueKey(client.pool.configured[0]))
+		queue = client.combiner.Join(key)
 	}
 	client.combiner.Leave([]*writeQueue{queue}, time.Hour)
 	require.False(t, queue.MustWait(t.Context(), combining.Size{}))
@@ -149,6 +152,23 @@ func TestEachPartIsHedgedAlone(t *testing.T) {
 	require.Equal(t, [partCount][]Code{{0}, {0}, {0}, {0}, {0}}, codes)
 }
 
+// W1124
+func TestWritesWithDifferentTimeoutsHaveTheirOwnQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getKey := func(timeout time.Duration) queueKey {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			return (&leaderPartition{}).getQueueKey(ctx, nil)
+		}
+		for timeout := 10 * time.Millisecond; timeout < MaxWriteTimeout; timeout *= 3 {
+			key := getKey(timeout)
+			time.Sleep(time.Second)
+			require.Equal(t, key, getKey(timeout))
+			require.NotEqual(t, key, getKey(timeout+timeout/10), timeout)
+		}
+	})
+}
+
 // R924
 func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
 	client := newTestClient(t, Config{}, (&fakeNode{store: newFakeStore()}).start(t).address)
@@ -164,7 +184,7 @@ func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
 				}
 			}
 		}
-		return partition.getQueueKey(leader)
+		return partition.getQueueKey(t.Context(), leader)
 	}
 	require.Equal(t, getKey([2]int{1, 0}), getKey([2]int{7, 0}))
 	require.NotEqual(t, getKey([2]int{7, 0}), getKey([2]int{8, 0}))

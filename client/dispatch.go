@@ -62,7 +62,7 @@ func (w *writeCall) dispatchGroups(ctx context.Context, key string, groups []*id
 		}
 		var queue *writeQueue
 		if canCombine && len(partition.commands) > 0 {
-			queue = w.client.combiner.Join(partition.getQueueKey(leader))
+			queue = w.client.combiner.Join(partition.getQueueKey(ctx, leader))
 			queues = append(queues, queue)
 		}
 		if send := func() { w.sendBatch(ctx, key, partition.groups, w.newRPC(ctx, leader), nil, queue) }; len(partitions) == 1 {
@@ -144,8 +144,9 @@ func (p *leaderPartition) addToCommand(firstHash uint64, group *idGroup) {
 
 var shardSetSeed = maphash.MakeSeed()
 
-func (p *leaderPartition) getQueueKey(leader *endpoint) queueKey {
-	key := queueKey{leader: leader}
+func (p *leaderPartition) getQueueKey(ctx context.Context, leader *endpoint) queueKey {
+	deadline, _ := ctx.Deadline()
+	key := queueKey{leader: leader, timeoutClass: classifyTimeout(time.Until(deadline))}
 	for _, command := range p.commands {
 		key.shardSet += maphash.Comparable(shardSetSeed, command.firstHash)
 		key.profile.AddCommand(command.operationCount, !command.hasPutOrPatch)

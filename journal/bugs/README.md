@@ -779,3 +779,4 @@
 - [R1141: a restore into nodes of 0.6.0 silently omitted the text settings](R1141-restore-omits-refused-text-settings.md)
 - [R1050: the return of a leadership gave refused writes an unknown outcome](R1050-handover-gives-unknown-outcome.md)
 - [R1051: `fork` and `recover` took a stalled node for an absent one](R1051-stalled-copy-ends-fork.md)
+- [W1124: a leader that resumed after a short pause applied timed-out parts of combined writes](W1124-paused-node-applies-timed-out-parts.md)
