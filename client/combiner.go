@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -24,15 +23,8 @@ type queueKey struct {
 	// shardSet is a hash of the request's shards.
 	shardSet uint64
 	profile  admission.WriteProfile
-	// timeoutClass is a result of classifyTimeout.
+	// timeoutClass is a result of combining.ClassifyTimeout.
 	timeoutClass int
-}
-
-// classifyTimeout returns equal results only for timeouts within 9% of each other. A call is canceled once its last
-// part has timed out, and only that keeps a node which resumes after a pause from applying the others.
-func classifyTimeout(timeout time.Duration) int {
-	const classesPerDoubling = 8
-	return int(classesPerDoubling * math.Log2(float64(max(timeout.Milliseconds(), 1))))
 }
 
 // writePart is the request of one write in a combined call.

@@ -42,8 +42,9 @@ func newCombiningClient(t *testing.T, config Config, node *fakeNode, otherAddres
 	client.pool.binding.acceptsWriteParts.Store(true)
 	client.combiner.MaxInterval = 30 * time.Second
 	partition := leaderPartition{commands: []shardCommand{{operationCount: 1, hasPutOrPatch: true}}}
-	key := partition.getQueueKey(t.Context(), client.pool.configured[0])
-	key.timeoutClass = classifyTimeout(config.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), config.Timeout)
+	defer cancel()
+	key := partition.getQueueKey(ctx, client.pool.configured[0])
 	var queue *writeQueue
 	for range combining.ConcurrentCallCount + 1 {
 		queue = client.combiner.Join(key)

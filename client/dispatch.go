@@ -15,6 +15,7 @@ import (
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
 	"github.com/lagbound/lagbound/internal/admission"
+	"github.com/lagbound/lagbound/internal/base/combining"
 )
 
 const (
@@ -145,8 +146,7 @@ func (p *leaderPartition) addToCommand(firstHash uint64, group *idGroup) {
 var shardSetSeed = maphash.MakeSeed()
 
 func (p *leaderPartition) getQueueKey(ctx context.Context, leader *endpoint) queueKey {
-	deadline, _ := ctx.Deadline()
-	key := queueKey{leader: leader, timeoutClass: classifyTimeout(time.Until(deadline))}
+	key := queueKey{leader: leader, timeoutClass: combining.ClassifyTimeout(ctx)}
 	for _, command := range p.commands {
 		key.shardSet += maphash.Comparable(shardSetSeed, command.firstHash)
 		key.profile.AddCommand(command.operationCount, !command.hasPutOrPatch)

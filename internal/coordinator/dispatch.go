@@ -87,7 +87,7 @@ func (d *dispatcher) dispatch(ctx context.Context, operations []*operation, curr
 	queues := make([]*writeQueue, len(groups))
 	if current.canCombine {
 		for i, group := range groups {
-			queues[i] = d.joinQueue(group)
+			queues[i] = d.joinQueue(ctx, group)
 		}
 		defer func(start time.Time) { d.combiner.Leave(queues, time.Since(start)) }(time.Now())
 		current.canCombine = false

@@ -28,6 +28,7 @@ type writeQueueKey struct {
 	embeddingSerial uint32
 	isRepeatable    bool
 	profile         admission.WriteProfile
+	timeoutClass    int
 }
 
 // leaderRequest is one dispatcher's call to a leader.
@@ -45,10 +46,10 @@ type leaderResponse struct {
 }
 
 // joinQueue returns nil unless the call for batches, which have one leader, may be combined with others.
-func (d *dispatcher) joinQueue(batches []shardBatch) *writeQueue {
+func (d *dispatcher) joinQueue(ctx context.Context, batches []shardBatch) *writeQueue {
 	key := writeQueueKey{
 		leader: batches[0].shard.Leader, logicalTypes: d.logicalTypes, embeddingSerial: d.embeddingSerial,
-		isRepeatable: d.hasIdempotencyKey(),
+		isRepeatable: d.hasIdempotencyKey(), timeoutClass: combining.ClassifyTimeout(ctx),
 	}
 	if key.leader == d.self {
 		return nil

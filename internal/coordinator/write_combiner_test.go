@@ -47,7 +47,7 @@ func TestConcurrentWritesShareTheCallToTheirLeader(t *testing.T) {
 			}
 			var queue *writeQueue
 			for range combining.ConcurrentCallCount + 1 {
-				queue = d.joinQueue([]shardBatch{{shard: remote, operations: []*operation{{}}}})
+				queue = d.joinQueue(t.Context(), []shardBatch{{shard: remote, operations: []*operation{{}}}})
 			}
 			f.writeCombiner.Leave([]*writeQueue{queue}, time.Hour)
 			require.False(t, queue.MustWait(t.Context(), combining.Size{}))
@@ -88,7 +88,7 @@ func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
 			for i := range operations {
 				batch.operations = append(batch.operations, &operations[i])
 			}
-			return d.joinQueue([]shardBatch{batch})
+			return d.joinQueue(t.Context(), []shardBatch{batch})
 		}
 		require.NotSame(t, joinQueue(8, 0), joinQueue(0, 1))
 		require.NotSame(t, joinQueue(8, 0), joinQueue(7, 0))

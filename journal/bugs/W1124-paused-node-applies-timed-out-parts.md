@@ -8,6 +8,7 @@ The guarantees allow that for an unknown outcome, but without combining it happe
 **Cause.** The cancellation of a single call follows it in the socket, so the node drops it. A combined call stays open for its other parts, and a part's `timeout_ms` starts again when the node reads it.
 
 **Fix.** Writes share a call only if their timeouts are within 9% of each other. The call is then canceled nearly when each part's own would have been. In three runs, none of 138 to 173 values was replaced.
+The nodes combine their calls to a leader by the same rule. An HTTP request has no deadline, so a node can still combine those whose callers give up at different times.
 
 Counting `timeout_ms` from the call's start on the node's clock was rejected. That start errs by 4% of the age of the client's reading, which can be minutes.
 

@@ -5,6 +5,7 @@ package combining
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,17 @@ type Size struct{ OperationCount, ByteCount int }
 
 func (s Size) reaches(factor int) bool {
 	return s.OperationCount >= factor*MaxPartOperationCount || s.ByteCount >= factor*maxPartBytes
+}
+
+// ClassifyTimeout returns a member for a Key, which is equal only for timeouts within 9% of each other. A call is
+// canceled once its last part has timed out, and only that keeps a node which resumes from applying the others.
+func ClassifyTimeout(ctx context.Context) int {
+	const classesPerDoubling = 8
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return -1
+	}
+	return int(classesPerDoubling * math.Log2(float64(max(time.Until(deadline).Milliseconds(), 1))))
 }
 
 // Combiner has a queue for each Key. Since a call has one Result, the keys must separate the requests
