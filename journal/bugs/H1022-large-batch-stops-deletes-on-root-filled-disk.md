@@ -13,7 +13,7 @@ A frame holds all queued writes, and an entry several commands, so concurrent sm
 - It combines commands only up to half a file.
 - The log divides its queue among frames of half a file. It divides one group's entries too, unless their write changes more of the group's state than the commit index.
 
-**Limits.** These cases still wait, and belong to [H1009](H1009-root-program-leaves-no-space-for-deletes.md): a follower's large entry from a leader that has space, and a cluster state above a reserve file.
+**Limits.** These cases still wait, and belong to [H1009](H1009-root-program-leaves-no-space-for-deletes.md): a follower's large entry from a leader that has space, and a cluster state above a reserve file from [such a node](H1108-large-purges-stop-a-root-filled-node.md).
 Both need a file that spans several reserve files, which is another format. The wait ends if the reserve [can refill root's share](H1020-replay-prevents-the-refill-of-roots-share.md).
 
 **Tests.** `TestLargeBatchesStopNoDeleteOnADiskThatRootHasFilled` uses a real ext4, and fails without the fix. `TestWritesAreDividedAmongFramesUnlessTheyChangeTheTerm` covers the log.

@@ -23,6 +23,8 @@ On ext4 and XFS, 18,000 and 1,000 deletes succeeded before, and all did afterwar
 and they would hold stale data beyond their end, which the store's formats do not allow.
 `k48_program_without_a_pause_takes_the_reserve.py` shows it: deletes stopped after 14,000 of 100,000 in one run. Treating such a program like [root](H380-root-program-defeats-disk-reserve.md) was considered,
 and not built: a node that only spends its reserve stops its deletes too, and would do so beside programs that it outlasts today.
+A later attempt moved the logs into reserve files whenever the disk used its reserve, and kept the cleaner and the checkpoints. Deletes stopped after 19,500, 30,000 and 32,000,
+against 9,500, 34,000 and 42,500 without it (four busy cores). It was undone: the program still takes the segments that the node frees.
 
 The programs that had reproduced H11, H12, H13 and L1 no longer exhaust the reserve. With reserve files truncated from outside, each reached its state again, and passed.
 

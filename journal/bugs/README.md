@@ -761,6 +761,8 @@
 - [H1022: one large batch stopped all deletes on an ext4 that root had filled](H1022-large-batch-stops-deletes-on-root-filled-disk.md)
 - [R1023: delete markers do not expire below half of the reserve (open)](R1023-markers-do-not-expire-on-a-full-disk.md)
 - [H1024: a small write waited forever if root took the last blocks at that moment](H1024-write-waits-when-root-takes-the-last-blocks.md)
+- [H1107: saved results stop deletes on an ext4 that root has filled (open until a restart)](H1107-saved-results-stop-deletes-on-root-filled-disk.md)
+- [H1108: large purges stopped a node on an ext4 that root had filled](H1108-large-purges-stop-a-root-filled-node.md)
 - [H1009: deletes stop after a program of root has filled the disk (open)](H1009-root-program-leaves-no-space-for-deletes.md)
 - [U57: writes are slower while nodes are added (open)](U57-added-nodes-slow-writes.md)
 - [H1106: the drop of a text field let the new text index pass a full node that was down](H1106-text-field-drop-removes-the-guard.md)

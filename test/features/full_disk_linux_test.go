@@ -2,6 +2,7 @@ package features_test
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -343,6 +344,19 @@ func TestLargeBatchesStopNoDeleteOnADiskThatRootHasFilled(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.Error(t, sendDeletes(ctx, 20, 10))
+
+	// H1108. The metadata cannot compress these keywords to less than a reserve file.
+	keywords, random := make([]string, 2000), rand.NewChaCha8([32]byte{})
+	for i := range keywords {
+		content := make([]byte, 150)
+		_, _ = random.Read(content)
+		keywords[i] = `"` + base64.URLEncoding.EncodeToString(content) + `"`
+	}
+	filter := fmt.Sprintf(`{"tags":{"in":[%s],"not_in":[%s]}}`,
+		strings.Join(keywords[:1000], ","), strings.Join(keywords[1000:], ","))
+	status, _, stderr := runCommand("purge --timeout 2s --filter " + filter + " --endpoints " + c.GetEndpoints()[0])
+	require.NotZero(t, status)
+	require.NotContains(t, stderr, "INVALID_ARGUMENT")
 
 	errs := make([]error, 8)
 	var writers sync.WaitGroup

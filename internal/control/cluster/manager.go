@@ -66,6 +66,8 @@ type Config struct {
 	LookupHost func(ctx context.Context, name string) ([]string, error)
 	Transport  *transport.Transport
 	Logger     *slog.Logger
+	// GetMaxStateBytes, if not nil, returns the size of the largest encoded state that this node's disk can store now.
+	GetMaxStateBytes func() int
 	// LocalData provides this node's report. It is called only after OnState.
 	LocalData peerpb.DataServer
 	// OnState is called serially, with the stored state during Start and with

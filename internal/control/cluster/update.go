@@ -136,6 +136,11 @@ func (m *Manager) swapState(
 	if err != nil {
 		return nil, false, err
 	}
+	// A larger state would wait for disk space, and stop every group of the node.
+	if getMaxBytes := m.config.GetMaxStateBytes; getMaxBytes != nil && len(encoded.Data) > getMaxBytes() {
+		return nil, false, apierror.New(apierror.Unavailable,
+			"the cluster metadata would take %d bytes, and this node's full disk stores at most %d", len(encoded.Data), getMaxBytes())
+	}
 	if result, err = m.exchangeWithLeader(ctx, &peerpb.ExchangeRequest{
 		StateVersion: base.Version, State: encoded.Data,
 	}); err != nil {

@@ -88,3 +88,28 @@ func TestCompactDeletedFreesSpaceBesideAnIdleMemtable(t *testing.T) {
 		return s.CompactDeleted(t.Context()) == nil && len(s.deleted) == 0
 	}, time.Minute, time.Millisecond)
 }
+
+// H1107
+func TestFlushedFilesStayNearTheirLimit(t *testing.T) {
+	const limitBytes = 128 << 10
+	for _, valueBytes := range []int{separatedValueBytes / 2, 2 * separatedValueBytes} {
+		fs := vfs.NewMem()
+		s, err := Open(Config{
+			FS: fs, Directory: "/results", MemtableBytes: 4 << 20, CacheBytes: 1 << 20, MaxFlushedTableBytes: limitBytes,
+			GetAvailableBytes: func() int64 { return 0 },
+			Logger:            slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
+		})
+		require.NoError(t, err)
+		for i := range 8 * limitBytes / valueBytes {
+			require.NoError(t, s.Restore(Key{30: byte(i >> 8), 31: byte(i)}, make([]byte, valueBytes)))
+		}
+		require.NoError(t, errors.Join(s.Flush(), s.Close()))
+		names, err := fs.List("/results")
+		require.NoError(t, err)
+		for _, name := range names {
+			info, err := fs.Stat("/results/" + name)
+			require.NoError(t, err)
+			require.LessOrEqual(t, info.Size(), int64(2*limitBytes), name)
+		}
+	}
+}

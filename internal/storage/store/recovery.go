@@ -102,7 +102,8 @@ func (s *Store) openFiles() error {
 	segmentBytes := s.chooseSegmentBytes()
 	s.results, err = resultstore.Open(resultstore.Config{
 		MaxTableBytes: int64(segmentBytes / tablesPerSegment), GetAvailableBytes: config.GetAvailableBytes,
-		FS: config.FS, Directory: s.getPath("results"), MustExist: !isNew,
+		MaxFlushedTableBytes: int64(s.GetMaxFrameBytes()),
+		FS:                   config.FS, Directory: s.getPath("results"), MustExist: !isNew,
 		MemtableBytes: min(config.MemtableBytes, max(2*int64(segmentBytes), minMemtableBytes)),
 		CacheBytes:    config.CacheBytes, Logger: config.Logger, OnFailure: func(err error) { _ = s.fail(err) },
 	})
