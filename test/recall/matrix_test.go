@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/base/vector"
@@ -42,6 +43,12 @@ const (
 )
 
 var shouldSave = flag.Bool("save", false, "record the measured cases in "+matrixPath)
+
+// The cost of a filter depends on the processor, and decides between two plans in some cases of the matrix.
+func TestMain(m *testing.M) {
+	failpoint.UsesAVX2ScanCosts = true
+	os.Exit(m.Run())
+}
 
 // dataSet generates the rows of an index, and its searches.
 type dataSet struct {

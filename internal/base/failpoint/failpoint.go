@@ -27,3 +27,6 @@ func SetHook(function func(name string)) (remove func()) {
 	hook.Store(&function)
 	return func() { hook.Store(nil) }
 }
+
+// UsesAVX2ScanCosts gives a processor with AVX-512 the plans of one with AVX2. Only tests set it, before any search.
+var UsesAVX2ScanCosts bool

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/lagbound/lagbound/internal/base/failpoint"
 )
 
 // GODEBUG=cpu.avx512f=off and cpu.avx2=off select the slower kernels.
@@ -16,7 +18,7 @@ func getKernelCosts() kernelCosts {
 	switch {
 	case !hasAVX2:
 		return portableCosts
-	case hasAVX512:
+	case hasAVX512 && !failpoint.UsesAVX2ScanCosts:
 		return kernelCosts{rangePass: 25, memberPass: 400}
 	default:
 		return kernelCosts{rangePass: 60, memberPass: 400}
