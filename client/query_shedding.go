@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
@@ -25,6 +26,13 @@ func (s *queryShedders) findShedder(request any) *admission.Shedder {
 	return nil
 }
 
+// isSaturation reports whether failure predicts the refusal of other queries of shedder. The sizes of plain
+// queries differ widely, so one that lacks memory says nothing about the next.
+func (s *queryShedders) isSaturation(shedder *admission.Shedder, failure *Error) bool {
+	return failure.Code == Overloaded &&
+		(shedder != &s[admission.PlainQueries] || strings.Contains(failure.Message, admission.QueryQueueName))
+}
+
 // sendUnlessShed is sendGatedAttempt, unless the cluster has lately refused too many queries of the same class.
 func (r *rpc[Request, Response]) sendUnlessShed(ctx context.Context) outcome[Response] {
 	shedder := r.client.queryShedders.findShedder(r.request)
@@ -39,7 +47,7 @@ func (r *rpc[Request, Response]) sendUnlessShed(ctx context.Context) outcome[Res
 	result := r.sendGatedAttempt(ctx)
 	if result.failure == nil {
 		shedder.Record(time.Now(), 1)
-	} else if result.failure.Code == Overloaded {
+	} else if r.client.queryShedders.isSaturation(shedder, result.failure) {
 		shedder.Record(time.Now(), 0)
 	}
 	return result

@@ -40,3 +40,21 @@ func TestQueriesOfAClassThatIsRefusedStayInTheClient(t *testing.T) {
 	_, err := client.Get(t.Context(), &lagboundv1.GetRequest{Id: "a"})
 	require.Equal(t, NotFound, GetCode(err))
 }
+
+// R1123.
+func TestOnlyASaturatedQueueShedsPlainQueries(t *testing.T) {
+	for message, isShed := range map[string]bool{
+		"the response needs at least 2000000 bytes of request memory": false,
+		"index queries arrive faster than this node serves them":      true,
+	} {
+		node := (&fakeNode{store: newFakeStore(), queryError: apierror.NewOverloaded(0, "%s", message)}).start(t)
+		client := newTestClient(t, Config{DisableRetries: true}, node.address)
+		shedder := &client.queryShedders[admission.PlainQueries]
+		shedder.Record(clockOrigin.Add(time.Hour), 1) // No sample decays during the test.
+		for range 50 {
+			_, err := client.Query(t.Context(), &lagboundv1.QueryRequest{})
+			require.Equal(t, Overloaded, GetCode(err))
+		}
+		require.Equal(t, isShed, shedder.HasExcessRefusals(time.Now()), message)
+	}
+}

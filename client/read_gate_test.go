@@ -74,6 +74,7 @@ func TestSlowQueriesOfAvailableShardsStallNoOthers(t *testing.T) {
 func TestQueryProbeNeedsAnIndexAndAMajority(t *testing.T) {
 	unavailable := apierror.New(apierror.Unavailable, "shard 1 does not answer")
 	for _, node := range []*fakeNode{{queryError: unavailable}, {changesError: unavailable}} {
+		node.store = newFakeStore()
 		client := newTestClient(t, Config{}, node.start(t).address)
 		require.False(t, isAnswer(client.sendQueryProbe(t.Context())))
 	}

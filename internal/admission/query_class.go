@@ -28,3 +28,6 @@ func ClassifyQuery(resultCount int, isExact, hasSummary bool) QueryClass {
 	}
 	return PlainQueries
 }
+
+// QueryQueueName is in the message of every refusal by a saturated queue of plain queries, at a replica or a coordinator.
+const QueryQueueName = "index queries"

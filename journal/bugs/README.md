@@ -750,6 +750,7 @@
 - [H1002: a shard has two voters while a replica is copied again to its own node (open)](H1002-two-voters-while-a-replica-is-copied-again.md)
 - [R1060: a node refused a lower limit for keys that it had deleted](R1060-start-is-refused-for-deleted-keys.md)
 - [R1121: counts made the Go client hold its bounded queries](R1121-counts-hold-bounded-queries.md)
+- [R1123: refused pages made the Go client shed small queries](R1123-refused-pages-shed-small-queries.md)
 - [W1122: the Go client replaced the key of a purge](W1122-go-client-replaces-the-key-of-a-purge.md)
 - [R1004: slow syncs on a majority lower a shard's capacity (open)](R1004-slow-syncs-lower-capacity.md)
 - [R1005: the Go client sends its first write twice despite `DisableRetries` (open)](R1005-go-client-sends-first-write-twice.md)
