@@ -744,6 +744,7 @@
 - [R889: a burst of writes gets reads refused (reduced, still open)](R889-write-burst-gets-reads-refused.md)
 - [H980: a purge with a large filter deadlocked all shards on a disk that root had filled](H980-purge-deadlocks-on-root-filled-disk.md)
 - [W1101, W1102 and W1103: lost nodes formed a majority again after a reboot](W1101-lost-nodes-form-a-majority-again.md)
+- [R1030: with five replicas, a slow leader and a failed follower hold up queries (open)](R1030-slow-leader-of-five-holds-up-queries.md)
 - [CON-7: a diverged replica answers until the next comparison of digests (open)](CON-7-diverged-replica-answers-until-the-comparison.md)
 - [H1000: before a finalization, the loss of a zone during a move stops a shard (open)](H1000-zone-loss-during-a-move-before-finalization.md)
 - [H1001: the loss of a zone stops a metadata group of four voters](H1001-zone-loss-with-four-metadata-voters.md)

@@ -1,0 +1,19 @@
+# R1030: with five replicas, a slow leader and a failed follower hold up queries
+
+**Status:** open. **Found by** the model developer of [quorum reads](../quorum-reads.md#what-is-left).
+
+**How it showed.** Five nodes, 20 ms apart, took 200 writes a second. During pauses of the leader of 300 ms, the median `strong` query took 269 ms with a follower down, and 28 ms without (one run each, on three shared cores).
+A `bounded` query without an order took 28 ms even then.
+
+**Cause.** Such a query needs the fate of the entries in flight. Without the leader, the followers commit only what all four have stored.
+
+**Why it is open.** No code was tried, because each alternative changes the safety argument of every read, and has a cost of its own.
+
+| alternative | cost |
+|---|---|
+| Any three followers commit | One follower's bound then covers no commit, so the lowest bound cannot be used. With two followers down, each read waits for any entry that one follower has, and a full disk stops queries. |
+| The leader names the three followers that may commit in its term | The set must change when one of them fails, and each reader must know every set that may still commit. That is a second membership protocol. |
+
+The wait needs two faults in one shard, and is bounded by the election timeout or the handover.
+
+**Test.** `r1030_slow_leader_of_five_holds_up_queries.py`.
