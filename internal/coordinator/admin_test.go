@@ -127,6 +127,27 @@ func TestVerifyFailsIfReplicaIsUnreachable(t *testing.T) {
 	})
 }
 
+func TestVerifyReportsAFullDiskAfterTheRetryTimeout(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{apierror.NoSnapshotSpaceMessage, apierror.FullLeaderDiskMessage} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.change(func(data *fakeData) {
+				data.afterCall = func(call fakeCall) error {
+					if _, isVerify := call.message.(*peerpb.VerifyRequest); isVerify {
+						return apierror.New(apierror.Unavailable, "%s", cause)
+					}
+					return nil
+				}
+			})
+			start := time.Now()
+			_, err := f.Verify(t.Context(), &lagboundv1.VerifyRequest{})
+			require.Contains(t, requireCode(t, apierror.Unavailable, err).Message, cause)
+			require.Less(t, time.Since(start), 2*f.retryTimeout)
+		})
+	}
+}
+
 func TestDecommissionReportsBadNames(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

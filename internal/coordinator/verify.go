@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 const (
 	// Verify gives up once it has made minVerifyAttempts and verifyRetryFactor times
 	// the retry timeout has passed, which is time for a replica to finish moving.
+	// A full disk gets only the retry timeout, as it does for a write.
 	minVerifyAttempts = 3
 	verifyRetryFactor = 5
 	// maxProbeFailures consecutive failed probes abandon a node's verification.
@@ -42,17 +44,23 @@ func (c *Coordinator) Verify(ctx context.Context, _ *lagboundv1.VerifyRequest) (
 }
 
 func (c *Coordinator) verifyWithRetries(ctx context.Context) (*lagboundv1.VerifyResponse, error) {
-	deadline := time.Now().Add(verifyRetryFactor * c.retryTimeout)
+	start := time.Now()
 	for attemptCount := 1; ; attemptCount++ {
 		response, err := c.verifyOnce(ctx)
 		if err == nil {
 			return response, nil
 		}
-		if attemptCount >= minVerifyAttempts && time.Now().After(deadline) || !concurrent.Sleep(ctx, c.retryTimeout/3) {
-			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s",
-				apierror.From(err, apierror.Unavailable).Message)
+		cause, elapsed := apierror.From(err, apierror.Unavailable).Message, time.Since(start)
+		isLastAttempt := attemptCount >= minVerifyAttempts && elapsed > verifyRetryFactor*c.retryTimeout ||
+			isFullDiskMessage(cause) && elapsed >= c.retryTimeout
+		if isLastAttempt || !concurrent.Sleep(ctx, c.retryTimeout/3) {
+			return nil, apierror.New(apierror.Unavailable, "verify could not check every replica: %s", cause)
 		}
 	}
+}
+
+func isFullDiskMessage(message string) bool {
+	return strings.Contains(message, apierror.NoSnapshotSpaceMessage) || strings.Contains(message, apierror.FullLeaderDiskMessage)
 }
 
 func (c *Coordinator) verifyOnce(ctx context.Context) (*lagboundv1.VerifyResponse, error) {

@@ -185,7 +185,7 @@ func (r *Replica) checkPreconditionsLocked(command statemachine.Command) *apierr
 		return apierror.New(apierror.Unavailable, "shard %d: %v", r.id, err)
 	}
 	if r.set.config.Disk.IsExhausted() {
-		return apierror.New(apierror.Unavailable, "shard %d: the leader's disk has no space for its Raft log", r.id)
+		return apierror.New(apierror.Unavailable, "shard %d: %s", r.id, apierror.FullLeaderDiskMessage)
 	}
 	// Under the mutex, a write is either refused or queued before the commands of a restore that this node has confirmed.
 	if _, isWrite := command.(*statemachine.Write); isWrite {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lagbound/lagbound/internal/base/apierror"
 	"github.com/lagbound/lagbound/internal/base/concurrent"
 	"github.com/lagbound/lagbound/internal/base/diskspace"
 	"github.com/lagbound/lagbound/internal/replication/peerpb"
@@ -112,8 +113,8 @@ func (r *Replica) TakeChecksumSnapshot(id uint64) (*store.Snapshot, error) {
 	snapshot := r.checksums.held[i].snapshot
 	r.checksums.held = slices.Delete(r.checksums.held, i, i+1)
 	if snapshot == nil {
-		return nil, fmt.Errorf("the disk has no room for a snapshot of shard %d, which takes %d bytes per record",
-			r.id, keydir.EntryBytes)
+		return nil, fmt.Errorf("%s of shard %d, which takes %d bytes per record",
+			apierror.NoSnapshotSpaceMessage, r.id, keydir.EntryBytes)
 	}
 	return snapshot, nil
 }

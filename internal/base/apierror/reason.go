@@ -15,6 +15,12 @@ const DroppedEmbeddingMessage = "the request uses an embedding that was just dro
 // AddedEmbeddingMessage ends a leader's refusal of a write whose coordinator has missed the add of an embedding.
 const AddedEmbeddingMessage = "the write was encoded before an embedding was added"
 
+// FullLeaderDiskMessage ends a leader's refusal of a command that it cannot log.
+const FullLeaderDiskMessage = "the leader's disk has no space for its Raft log"
+
+// NoSnapshotSpaceMessage is part of a node's refusal to verify its replicas.
+const NoSnapshotSpaceMessage = "the disk has no room for a snapshot"
+
 // WithReason returns a copy of e that has reason.
 func (e *Error) WithReason(reason Reason) *Error {
 	clone := *e
