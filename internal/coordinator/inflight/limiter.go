@@ -31,6 +31,8 @@ const (
 	primaryShare = 1
 	// Long polls lower the cap by at most maxLongPollShare, so that two capped reservations never fit beside them.
 	maxLongPollShare = 16
+	// Administrative calls run one at a time, and wait for seconds. The governor cannot withhold what they hold.
+	administrativeShare = 4
 )
 
 const (
@@ -63,6 +65,7 @@ type Limiter struct {
 	waiterCounts [memory.ClassCount]atomic.Int32
 	// Secondary reads have a queue of their own.
 	secondaryWaiterCount atomic.Int32
+	administrativeCount  atomic.Int64
 	lastShortage         atomic.Pointer[time.Time]
 	reports              reportSet
 
@@ -107,8 +110,8 @@ type Reservation struct {
 	share   *memory.Share
 	// chargedBytes is what the request uses, and reservedBytes what it holds.
 	chargedBytes, reservedBytes int64
-	// isSecondary is set by AdmitSecondaryRead, and isFanOut by ReserveFanOut.
-	isSecondary, isFanOut bool
+	// isSecondary is set by AdmitSecondaryRead, isFanOut by ReserveFanOut, and isAdministrative by AdmitAdministrative.
+	isSecondary, isFanOut, isAdministrative bool
 	// report is set by SwitchToReport.
 	report *heldReport
 }
@@ -127,6 +130,22 @@ func (l *Limiter) Admit(ctx context.Context, class Class) (*Reservation, error) 
 // the last of the memory, so the concurrent calls of one client do not exclude the other clients.
 func (l *Limiter) AdmitSecondaryRead(ctx context.Context) (*Reservation, error) {
 	return l.reserveCall(ctx, Read, true)
+}
+
+// AdmitAdministrative is Admit for a Control request that changes the cluster, or verifies it.
+// It limits their number to what administrativeShare covers.
+func (l *Limiter) AdmitAdministrative(ctx context.Context) (*Reservation, error) {
+	if limit := l.getShare(administrativeShare) / (callBytes + initialBytes); l.administrativeCount.Add(1) > limit {
+		l.administrativeCount.Add(-1)
+		return nil, apierror.NewOverloaded(retryDelay, "the node has reached its limit of %d administrative calls", limit)
+	}
+	reservation, err := l.reserveCall(ctx, Control, false)
+	if err != nil {
+		l.administrativeCount.Add(-1)
+		return nil, err
+	}
+	reservation.isAdministrative = true
+	return reservation, nil
 }
 
 func (l *Limiter) reserveCall(ctx context.Context, class Class, isSecondary bool) (*Reservation, error) {
@@ -197,6 +216,10 @@ func HasRoomForResponse(budget *memory.Budget, size, heldBytes int64) bool {
 
 // Release returns all reserved bytes. Further calls do nothing.
 func (r *Reservation) Release() {
+	if r.isAdministrative {
+		r.limiter.administrativeCount.Add(-1)
+		r.isAdministrative = false
+	}
 	if r.reservedBytes > 0 {
 		r.share.Release(r.reservedBytes)
 		r.reservedBytes = 0

@@ -149,6 +149,9 @@ func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*infl
 	if isSecondaryRead {
 		return m.server.limiter.AdmitSecondaryRead(ctx)
 	}
+	if m.class == inflight.Control && m.role >= auth.Write {
+		return m.server.limiter.AdmitAdministrative(ctx)
+	}
 	if m.class == inflight.Write {
 		return m.server.limiter.Admit(ctx,
 			m.class.ApplyElasticHeader(metadata.ValueFromIncomingContext(ctx, lagboundv1.ElasticHeader)))

@@ -141,7 +141,12 @@ func (h *handler) dispatch(e *exchange) error {
 		return err
 	}
 	e.class = route.class.ApplyElasticHeader(e.request.Header.Values(lagboundv1.ElasticHeader))
-	if e.reservation, err = h.limiter.Admit(e.request.Context(), e.class); err != nil {
+	if e.class == inflight.Control && route.role >= auth.Write && route.rpcName != "" {
+		e.reservation, err = h.limiter.AdmitAdministrative(e.request.Context())
+	} else {
+		e.reservation, err = h.limiter.Admit(e.request.Context(), e.class)
+	}
+	if err != nil {
 		return err
 	}
 	defer e.release()

@@ -52,7 +52,9 @@ func (r *recentMarkers) addMarkers(results []savedResult) {
 		}
 		if current.count >= failpoint.Vary(markersPerFilter, 1) {
 			r.olderBound = max(r.olderBound, r.filters[1].maxSourceVersion)
-			r.filters[1], *current = *current, markerFilter{}
+			// A tuple assignment would put a copy of the filter in the stack frame of every commit.
+			r.filters[1] = *current
+			*current = markerFilter{}
 		}
 		wordIndex, mask := getBits(record.Key(result.key[16:]))
 		current.words[wordIndex] |= mask
