@@ -41,7 +41,7 @@ A model tester of 0.7.0 noted these, and did not reproduce them. None loses data
 
 - A join that asks a slow member first waits 9 s.
 - `status` lists a node that needs over 500 ms for its report as down. A flood of other requests can take the memory that `status` needs.
-- The snapshots of `verify`, and peer calls below 1 KiB, have no memory reservation. Only the number of those calls is limited.
+- Peer calls below 1 KiB have no memory reservation. Only their number is limited.
 - On an ext4 that root has filled, a replay must fit the reserve, and a frame above a reserve file that is being written at that moment waits for space.
 - A stopped leader delays the Go client's writes by 1.2 s, [about twice an election](onset-of-slowness.md).
 - A node or client that sheds writes [also sheds the repeats](bugs/R879-repeat-needs-admission.md) of applied ones.

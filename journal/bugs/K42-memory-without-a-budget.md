@@ -29,6 +29,10 @@ With int64 fields, the peak went from 118 to 110 MiB. Each was run once. The sca
 **Test.** `TestLargestFilterCompilesToAFewBytesPerValue` allows 100 bytes per value. Without the fix it measured 233 for integers and 342 for keywords.
 
 **Still open.** The excess is not reserved anywhere. Taking it from the request memory would refuse the request that it serves, as in [R23](R23-legal-filter-is-refused.md).
+`u25_scan_exceeds_its_budget.py` shows it: 123,120 integers compile to 7.9 MB, and the budget has 4.6 MB.
+
+**Second attempt.** Hash tables with two buckets for each value instead of four compiled that filter to 3.9 MB. That passes the script, but is no fix: a large scan may hold only 3.5 MB of the budget,
+and by calculation the intervals of a walk add 2 MB and the bitmaps 1 MB. It would also give the lists of all filters more collisions, so it was not kept.
 
 **Cost.** A walk computes its intervals twice, and a scan tests keyword conditions beyond the 16 bitmaps without one. Neither was timed.
 

@@ -8,4 +8,4 @@
 
 **Why it is open.** Exempting them (d5efe4a9) gained nothing beyond noise, and raised the highest lag from 1.5 to 4.4 s in three alternating runs. It was undone.
 
-**Test.** `r1004_slow_syncs_lower_capacity.py`.
+**Test.** `r1004_slow_syncs_lower_capacity.py`. It depends on the load of the processors: one later run on three cores had no refusal.

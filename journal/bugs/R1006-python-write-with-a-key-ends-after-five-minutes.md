@@ -6,6 +6,7 @@
 
 **Cause.** Any call with the caller's key may be a repeat, so no request of it may outlive the saved results of that key.
 
-**Why it is open.** [No safe fix was found](../client-limits-from-key-retention.md).
+**Why it is open.** [No safe fix was found](../client-limits-from-key-retention.md). Release 0.6.0 does the same.
+The requests of a first call and of a repeat are equal, and so are their responses. A client that continues the first therefore continues the repeat too, which applies an operation twice once its saved result has expired.
 
 **Test.** `r1006_python_write_with_key_ends_after_five_minutes.py`.

@@ -23,6 +23,9 @@ Two more prototypes had no charge, and ran on nodes with 85,000 records. Both co
 The first exceeds the limit. The second shows that a fix is possible, but is wrong as built: repeats and the validation of candidates need the filter.
 It needs those to use the encoding, and a transport that takes ownership of a buffer. It was not measured with TLS, whose backlog holds a copy.
 
+The build of the last day before 0.7.0 was tried without the refusal. Three counts of 15.6 MB took an empty node to 116 MiB, and one with 85,000 records to 135, 136 and 144 MiB.
+So the refusal is still needed. It charges that filter 75 MB, and those nodes have room for 64 and 38 MB.
+
 **Test.** `test/knownbugs/scripts/r23_legal_filter_is_refused.py`, as an expected failure.
 
 **Cost.** This is a cost of the fix of B12.

@@ -750,6 +750,8 @@
 - [H1001: the loss of a zone stops a metadata group of four voters](H1001-zone-loss-with-four-metadata-voters.md)
 - [H1002: a shard has two voters while a replica is copied again to its own node (open)](H1002-two-voters-while-a-replica-is-copied-again.md)
 - [R1060: a node refused a lower limit for keys that it had deleted](R1060-start-is-refused-for-deleted-keys.md)
+- [R1061: a node that returns after many log entries needs snapshots (open)](R1061-returning-node-needs-a-snapshot.md)
+- [R1062: the snapshots of `verify` have no budget (open)](R1062-verify-snapshots-have-no-budget.md)
 - [R1121: counts made the Go client hold its bounded queries](R1121-counts-hold-bounded-queries.md)
 - [R1123: refused pages made the Go client shed small queries](R1123-refused-pages-shed-small-queries.md)
 - [W1122: the Go client replaced the key of a purge](W1122-go-client-replaces-the-key-of-a-purge.md)

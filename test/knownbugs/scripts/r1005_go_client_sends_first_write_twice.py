@@ -2,6 +2,7 @@
 
 --control counts the attempts of its second write."""
 # Needs idle cores.
+# Deterministic.
 
 import socket
 import subprocess

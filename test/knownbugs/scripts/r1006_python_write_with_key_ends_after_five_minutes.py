@@ -1,11 +1,13 @@
 """A Python write with an idempotency key fails the operations that it has not sent within 5 minutes.
 
 --control passes no key."""
-# Needs idle cores.
+
+# Deterministic.
 
 import sys
 import time
 from collections.abc import Iterator
+from unittest import mock
 
 import lagbound
 
@@ -17,7 +19,9 @@ DELAY_SECONDS = 301
 
 def generate_operations() -> Iterator[lagbound.Put]:
     yield from (lagbound.Put(f"m{i}") for i in range(2000))
-    time.sleep(DELAY_SECONDS)
+    # The client counts the time of either clock, as after a suspend.
+    read_wall_clock = time.time
+    mock.patch("time.time", lambda: read_wall_clock() + DELAY_SECONDS).start()
     yield lagbound.Put("last")
 
 
