@@ -21,6 +21,8 @@ None was reproduced, and none loses data.
 
 - From reading: Python's rate probe takes a proxy's quick error for a fast endpoint.
 - A node process of the conformance tests logged nothing and did not listen for 60 s, once, while its parent was repeatedly stopped with a signal.
+- Among 12,000 embeddings with very different scales, measuring 6,000 matches takes [up to 20 times as long](weakened-tests.md#the-long-tier) as the plan that the planner rejects.
+- While one peer was down and another paused, a healthy node reported its own network as slow, and handed over its leaderships.
 - The change feed had no success for 6 s in a run with restored and empty disks.
 - With `--lag-bound 2m` under load, a purge without matches took over 150 s.
 - From reading: tables of saved results can exhaust a limit on open files as low as 128 ([R129](bugs/R129-saved-results-exhaust-descriptors.md)).
