@@ -7,7 +7,7 @@ A model checked the present state of each. The runs used five cores of a 32-core
 | U70 | Replaced | A simulation that logs without end now fails at 64 MiB of log. The largest of CI's seeds has 0.25 MB. A limit in real time would depend on the load. |
 | U71 | Fixed | See [the fork test](#the-fork-test). |
 | U72 | Restored | `TestClientOfThePreviousReleaseWorks` drops an index and takes a backup beside a purge again, and restores that backup too. The wait in `TestRepeatOfAFinishedRecoverySucceeds` stays: without it, the test loses a real majority. |
-| U73 | U73STATE |
+| U73 | Stays | The 18 index tests were started under the detector, and two had ended after 8 minutes on busy cores, without a report. That is too slow for CI. Node processes exceed their memory limits with it. |
 | U74, U92 | Fixed and replaced | See [unknown outcomes](#unknown-outcomes-without-a-fault). |
 | U75 | Stays | Only a pause of the store's periodic flush would make the check deterministic, and the node has no such switch. Each saved fixture has passed the check, and CI opens those. Not tried. |
 | U76 | Partly restored earlier | K35, K48 and H84 have scripts again. None is deterministic, and H146 has only its tests on simulated links. |
@@ -44,7 +44,7 @@ The handover was a fault of the product, [R1050](bugs/R1050-handover-gives-unkno
 1. `fork` took a stalled copy for an absent one: [R1051](bugs/R1051-stalled-copy-ends-fork.md).
 2. The test ran its commands with the default `--connect-timeout` of 500 ms, so they ended if their endpoint was silent for about a second. Each command of `test/operations` that must succeed now has 1 minute, as in `test/features`.
 
-FORKFIGURES The log of the CI failure is lost, so it is not known which cause it had.
+With stalls of up to 6 s, 9 of 75 cases failed before: five for the first cause, and four for the second. After the fixes, 255 of 255 passed with stalls of up to 2 to 8 s. The log of the CI failure is lost, so it is not known which cause it had.
 
 ## Admission
 
