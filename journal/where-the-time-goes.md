@@ -268,6 +268,11 @@ The data was on a disk whose unsynced writes survive that fault, because the one
 Of the key reads that were sent from 27 to 42 s after the start, 82% were served. No write was unresolved, and 2,159,435 ids, or 0.5%, were read back as expected. `verify` could not finish, because a replica was still being built.
 Two nodes advised `resume` without the node that was really lost, and none without a running one.
 
+## Twelve machines: 768 dimensions, results pages, and lost writes
+
+No run of this release on separate machines has had large embeddings or text, or lost unsynced writes, and the Raft log has changed since the last that did.
+How many whole pages do twelve machines serve beside the writes? Is every acknowledged write there after a zone, and then every machine, has lost power in a burst?
+
 ## What stands in the way
 
 | gap | the measurement that shows it | what would close it |
