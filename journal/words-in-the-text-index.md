@@ -66,8 +66,6 @@ The table counts the pairs of words in Snowball's vocabularies that have one ste
 Some pairs that version 1 joined are split now. Among the words of those vocabularies with their plurals and similar forms, Turkish gains 181 pairs and loses 32, such as `sandık` and `sandıklar`.
 French gains 619 and loses none, and Spanish and Swedish lose one each. Portuguese lost the plurals in `-âncias`, for which Snowball has no rule, so these are stemmed as their singulars.
 
-[Spelling terms](bugs/W321-folding-breaks-stemming.md) later joined the pairs that remain.
-
 The other five languages split at most one pair. These attempts failed:
 
 - A greedy search for the endings that repair the most words also picked those of single words, and some that break nouns for the sake of verbs, such as `-ría`. It served only as a list of candidates.

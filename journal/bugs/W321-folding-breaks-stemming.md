@@ -8,20 +8,20 @@
 
 **Fix.** Version 2 of the analyzers guesses the accents before it stems. A guess cannot always be right, mostly for verbs: [the measurements](../words-in-the-text-index.md#accents-and-stems) say what that left. The Dutch stemmer of our library keeps `café` and `cafés` apart with their accents too.
 
-**The remainder.** Every earlier attempt looked for one stem as a function of the folded word, and none can tell `comía` from `familia`. But a record and a query usually have the accents.
-A word now also has a *spelling term*, which is Snowball's stem of the word as it is spelled, wherever that differs from the guess. So no match is lost, and two words of one Snowball stem always match.
+**A further attempt, which was undone (6638f40d).** Every earlier attempt looked for one stem as a function of the folded word, and none can tell `comía` from `familia`. But a record and a query usually have the accents.
+A word also got a *spelling term*, which is Snowball's stem of the word as it is spelled, wherever that differs from the guess. So no match is lost, and two words of one Snowball stem always match.
 In Snowball's vocabularies, 3.9% of the Spanish words have one, 5.1% of the Turkish, and 1.1 to 1.5% of the French, Italian, Portuguese and Swedish ones.
 
 | option | decision |
 |---|---|
 | Expand a query's stem by the verb endings, without a change of the index | Rejected without a measurement: `rada` would find `radio`, and `pato` `patio`. |
 | Index the second stem as an ordinary term | Rejected: a stem without a replacing word term counts as a word, so `com` would become a correction and a candidate for suggestions. |
-| Mark the second stem, and look up both forms | Chosen. |
+| Mark the second stem, and look up both forms | Built. |
 
-Snowball also takes `batería` for a verb, which joins it with `bata`. A match by a spelling term therefore has half the weight, like a correction.
-A form that is typed without its accent, as `comia`, still misses `comer`, as in Snowball itself. Synonyms and corrections use only the guessed stem.
+Snowball also takes `batería` for a verb, which joins it with `bata`. Such a match had half the weight, but filters and counts do not rank.
+A model tester showed (W1163) that `$text` then selected `lotería` for `lote`, `galería` for `gala` and `María` for `mar`, also without `typos`. A purge could delete those records, which is worse than a missed verb form.
 
-**Cost.** Only those six languages pay. One node of 512 MiB held 40,000 texts of 60 Zipf-distributed words of Snowball's vocabulary. These are µs of its CPU time, in three alternating runs on 3 cores of a busy AMD EPYC.
+**Its cost.** Only those six languages paid. One node of 512 MiB held 40,000 texts of 60 Zipf-distributed words of Snowball's vocabulary. These are µs of its CPU time, in three alternating runs on 3 cores of a busy AMD EPYC.
 
 | | `es` before | after | `tr` before | after |
 |---|---|---|---|---|
@@ -30,5 +30,5 @@ A form that is typed without its accent, as `comia`, still misses `comer`, as in
 | Count | 433, 673, 540 | 707, 540, 647 | 720, 707, 373 | 747, 593, 620 |
 | `record_capacity` | 657,000 | 650,000 | 572,000 | 564,000 |
 
-**Tests.** `TestInflectionsWithAccentsHaveOneStem`, `TestFormsWithAccentsFindEachOther`, `TestSpellingTermsOnlyAddMatchesOfLowerRank`, and `TestVerbFormsWithAccentsFindEachOther` on node processes.
-`TestWordsOfOneSnowballStemMostlyHaveOneTerm` and `TestWordsOfOneSnowballStemShareATermOrASpellingTerm` use the vocabularies of Snowball. The digests of version 2 changed for the six languages, which no release has stored.
+**Tests.** `TestInflectionsWithAccentsHaveOneStem` and `TestFormsWithAccentsFindEachOther`. `TestWordsOfOneSnowballStemMostlyHaveOneTerm` uses the vocabularies of Snowball.
+The remainder has an expected-failure script.

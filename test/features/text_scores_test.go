@@ -257,20 +257,3 @@ func TestWordsOutsideTheSampleAreCorrectedAndSuggested(t *testing.T) {
 		}
 	}
 }
-
-func TestVerbFormsWithAccentsFindEachOther(t *testing.T) {
-	t.Parallel()
-	c := startSearchCluster(t, 3, 1)
-	c.putTitles("verbs", "comía", "comer", "zapatos", "bebió")
-	c.requireResponse("PUT", "/v1/text", object{"language": "es"})
-	exact := object{"typos": false}
-	c.waitUntil("stems match", func() bool { return len(c.searchCategory("verbs", "zapato", exact).Records) == 1 })
-	c.waitForStatistics("loaded")
-	for _, query := range []string{"comer", "comía", "comerá"} {
-		requireLetters(t, "ab", c.searchCategory("verbs", query, exact), query)
-		require.Equal(t, 2, *c.postStrong("/v1/count", object{"filter": object{"$text": query}}).Count, query)
-	}
-	requireLetters(t, "d", c.searchCategory("verbs", "beber", exact), "beber")
-	requireLetters(t, "d", c.searchCategory("verbs", "be", object{"prefix": true}), "be")
-	require.Equal(t, []string{"bebio"}, c.suggest("be"))
-}

@@ -91,12 +91,12 @@ func (c *frequencyCounter) buildPart(maxSetBytes int) (*termstats.Statistics, er
 	return termstats.BuildWithin(maxSetBytes, documentCount, c.iterateFrequencies(""), wordTerms)
 }
 
-// iterateFrequencies yields the word terms if prefix is analyzer.WordMarker, and the stems if it is empty.
+// iterateFrequencies yields the word terms if prefix is analyzer.WordMarker, and all other terms if it is empty.
 func (c *frequencyCounter) iterateFrequencies(prefix string) termstats.Frequencies {
 	return func(yield func([]byte, int) bool) {
 		c.index.dictionary.VisitTerms(prefix, func(term termdict.Term) bool {
 			frequency := c.findFrequency(term.ID)
-			isSkipped := frequency == nil || *frequency == 0 || prefix == "" && !analyzer.IsStem(term.Text)
+			isSkipped := frequency == nil || *frequency == 0 || prefix == "" && analyzer.IsWordTerm(term.Text)
 			return isSkipped || yield(term.Text, int(*frequency))
 		})
 	}

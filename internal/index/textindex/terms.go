@@ -48,7 +48,7 @@ func (x *Index) ListCompletions(runSlice func(step func()) error, prefix string,
 
 func (x *Index) listCandidates(prefix string, limit int) (candidates []string) {
 	x.dictionary.VisitTerms(prefix, func(term termdict.Term) bool {
-		if analyzer.IsStem(term.Text) {
+		if !analyzer.IsWordTerm(term.Text) {
 			candidates = append(candidates, string(term.Text))
 		}
 		return len(candidates) < limit

@@ -26,7 +26,7 @@ const (
 	// Version1 is that of release 0.6.0.
 	Version1 Version = 1
 	// Version2 adds the elements of number lists, spells out symbols such as "㎝", removes Arabic and Hebrew vowel marks,
-	// restores accents for the stemmer, and has word terms and spelling terms.
+	// restores accents for the stemmer, and has word terms.
 	Version2 Version = 2
 )
 
@@ -38,8 +38,8 @@ type Analyzer struct {
 	// language is empty without stemming.
 	language string
 	version  Version
-	// stemmer is nil without a language, and spellingStemmer unless stemmer guesses accents.
-	stemmer, spellingStemmer *stemmer
+	// stemmer is nil without a language.
+	stemmer *stemmer
 }
 
 // ListLanguages returns the ISO 639-1 codes of the languages that have a stemmer, in ascending order.
@@ -67,11 +67,7 @@ func New(name string) (*Analyzer, error) {
 		case name == FormatName("", version):
 			return &Analyzer{version: version}, nil
 		case name == FormatName(language, version) && stemFunctions[language] != nil:
-			created := &Analyzer{language: language, version: version, stemmer: newStemmer(language, version)}
-			if created.stemmer.restoreAccents != nil {
-				created.spellingStemmer = newSpellingStemmer(created.stemmer)
-			}
-			return created, nil
+			return &Analyzer{language: language, version: version, stemmer: newStemmer(language, version)}, nil
 		}
 	}
 	return nil, fmt.Errorf("analyzer %q is unknown to this release", name)

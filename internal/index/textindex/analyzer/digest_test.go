@@ -31,26 +31,25 @@ var frozenDigests = map[string]string{
 	"tr@1":   "b052ce6a49a651b4d54f8579",
 	"de@2":   "5b6a7bab525e4bf1bca0a087",
 	"en@2":   "e2cca81574350cc821f19e6c",
-	"es@2":   "f59db0194450bed61aa6eb8c",
+	"es@2":   "8dde151089028394e5888f15",
 	"fi@2":   "28755735108b699d69539577",
-	"fr@2":   "a27d312998ba6deb83de9fe9",
-	"it@2":   "d485d598b253b618e183051e",
+	"fr@2":   "4e83c839e2c1a38c44befb9e",
+	"it@2":   "91e0baef3357643492c9e1a1",
 	"nl@2":   "0115cda697778af11549aa8a",
 	"none@2": "0ac947f2480fdeeddd5223fb",
-	"pt@2":   "dd4978249833d3a117b834aa",
+	"pt@2":   "f51fa48824f497d5ac58a506",
 	"ru@2":   "a75da11ce9e45df07902debc",
-	"sv@2":   "df7b3d61e932471ac9d6dc22",
-	"tr@2":   "313a8e1ce676cb26a84b7356",
+	"sv@2":   "8cda0d01e7536e7da50749aa",
+	"tr@2":   "1f394a6029346a7db9c53984",
 }
 
 func computeDigest(analyzer *Analyzer, texts iter.Seq[[]byte]) string {
-	hash, tokenizer, scanner := sha256.New(), analyzer.NewTokenizer(), analyzer.NewSpellingScanner()
+	hash, tokenizer := sha256.New(), analyzer.NewTokenizer()
 	var output []byte
 	appendToken := func(token Token) { output = append(append(output, token.Term...), byte(token.Kind)) }
 	for text := range texts {
 		output = append(output[:0], '\n')
 		tokenizer.VisitTokens(text, appendToken)
-		scanner.VisitTerms(text, func(_, term []byte) { output = append(output, term...) })
 		hash.Write(output)
 	}
 	return fmt.Sprintf("%x", hash.Sum(nil)[:12])

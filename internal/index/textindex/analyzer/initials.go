@@ -6,10 +6,9 @@ type Initials [4]uint64
 // AddTerm adds the first byte of term, which is not empty.
 func (s *Initials) AddTerm(term string) { s[term[0]/64] |= 1 << (term[0] % 64) }
 
-// includes reports whether s is nil, or has the first byte of word.
-func (s *Initials) includes(word []byte) bool { return s == nil || s[word[0]/64]>>(word[0]%64)&1 != 0 }
-
-func (t *Tokenizer) isSelected(word []byte) bool { return t.initials.includes(word) }
+func (t *Tokenizer) isSelected(word []byte) bool {
+	return t.initials == nil || t.initials[word[0]/64]>>(word[0]%64)&1 != 0
+}
 
 // SelectInitials saves the stemming of the words that cannot be one of a few terms. From now on, VisitTokens skips a
 // token whose first byte is not in initials. A nil initials selects all tokens.

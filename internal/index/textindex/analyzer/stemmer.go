@@ -32,17 +32,14 @@ type stemmer struct {
 	stem  stemFunction
 	// restoreAccents may be nil.
 	restoreAccents func(word string) string
-	// computeTerm gives the results that cache lacks.
-	computeTerm  func(word string) string
-	maxWordBytes int
+	maxWordBytes   int
 }
 
 func newStemmer(language string, version Version) *stemmer {
-	s := &stemmer{cache: new(stemCache), stem: stemFunctions[language], maxWordBytes: MaxTermBytes}
-	if s.computeTerm = s.computeStem; version >= Version2 {
-		s.restoreAccents, s.maxWordBytes = accentRestorers[language], maxStemmedWordBytes
+	if version == Version1 {
+		return &stemmer{new(stemCache), stemFunctions[language], nil, MaxTermBytes}
 	}
-	return s
+	return &stemmer{new(stemCache), stemFunctions[language], accentRestorers[language], maxStemmedWordBytes}
 }
 
 // stemWord returns a prefix of word, or overwrites buffer.
@@ -55,7 +52,7 @@ func (s *stemmer) stemWord(word, buffer []byte) []byte {
 	if len(word) > s.maxWordBytes || bytes.ContainsFunc(word, preventsStemming) {
 		return word
 	}
-	stem := s.computeTerm(string(word))
+	stem := s.computeStem(string(word))
 	if edit, isPossible := newStemEdit(word, stem); isPossible && isCacheable {
 		set.storeEdit(&key, edit)
 	}

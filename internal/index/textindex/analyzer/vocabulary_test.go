@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"unicode"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -75,31 +74,6 @@ func TestWordsOfOneSnowballStemMostlyHaveOneTerm(t *testing.T) {
 			t.Logf("pairs=%d split=%d stems=%d terms=%d", pairCount, splitCount, len(termsByStem), len(distinctTerms))
 			assert.LessOrEqual(t, 100*float64(splitCount)/float64(pairCount), testCase.maxSplitPercent)
 			assert.Greater(t, 10*len(distinctTerms), 9*len(termsByStem), "too many stems share a term")
-		})
-	}
-}
-
-func TestWordsOfOneSnowballStemShareATermOrASpellingTerm(t *testing.T) {
-	for language, directory := range map[string]string{
-		"es": "spanish", "fr": "french", "it": "italian", "pt": "portuguese", "sv": "swedish", "tr": "turkish",
-	} {
-		t.Run(language, func(t *testing.T) {
-			vocabulary := readPackageFile(t, "snowball-data", "/usr/share/snowball/data/"+directory+"/voc.txt")
-			analyzer, wordCount, spelledCount := newTestAnalyzer(t, language), 0, 0
-			tokenizer, scanner := analyzer.NewTokenizer(), analyzer.NewSpellingScanner()
-			for word := range strings.FieldsSeq(vocabulary) {
-				stem := tokenizer.FoldText(analyzer.stemmer.stem.computeRawStem(word))
-				isOther := func(character rune) bool { return !unicode.IsLetter(character) }
-				// The Turkish stemmer reduces a few words to nothing, and "binde" to "p".
-				if stem == "" || stem[0] != tokenizer.FoldText(word)[0] || strings.ContainsFunc(word, isOther) {
-					continue
-				}
-				terms := []string{formatTerms(tokenizer, word) + SpellingMarker}
-				scanner.VisitTerms([]byte(word), func(_, term []byte) { terms = append(terms, string(term)) })
-				require.Contains(t, terms, stem+SpellingMarker, word)
-				wordCount, spelledCount = wordCount+1, spelledCount+len(terms)-1
-			}
-			t.Logf("words=%d spelling_terms=%d", wordCount, spelledCount)
 		})
 	}
 }

@@ -36,14 +36,11 @@ type Batch struct {
 	analyzer *analyzer.Analyzer
 	// tokenizer does not stem.
 	tokenizer *analyzer.Tokenizer
-	spellings *analyzer.SpellingScanner
 	fields    []Field
 	// hasWordTerms adds postings for the terms of analyzer.AppendWordTerm.
 	hasWordTerms bool
 	// visitToken is addToken, bound once to avoid an allocation per text.
 	visitToken func(analyzer.Token)
-	// visitSpelling is addSpellingTerm, for the same reason.
-	visitSpelling func(word, term []byte)
 
 	prefix []byte
 
@@ -77,9 +74,8 @@ func NewBatch(textAnalyzer *analyzer.Analyzer, fields []Field) *Batch {
 	batch := &Batch{
 		analyzer: textAnalyzer, tokenizer: textAnalyzer.RemoveStemming().NewTokenizer(), fields: fields,
 		seed: maphash.MakeSeed(), slots: make([]uint32, minTableSlots), hasWordTerms: textAnalyzer.HasWordTerms(),
-		spellings: textAnalyzer.NewSpellingScanner(),
 	}
-	batch.visitToken, batch.visitSpelling = batch.addToken, batch.addSpellingTerm
+	batch.visitToken = batch.addToken
 	return batch
 }
 
@@ -99,7 +95,6 @@ func (b *Batch) Reset() {
 // the rest as they are. A nil initials selects all terms.
 func (b *Batch) SelectInitials(initials *analyzer.Initials) {
 	b.tokenizer.SelectInitials(initials)
-	b.spellings.SelectInitials(initials)
 	b.hasWordTerms = initials == nil && b.analyzer.HasWordTerms()
 }
 
@@ -112,7 +107,6 @@ func (b *Batch) AddDocument(texts [][]byte) (postingCount int) {
 	for i, text := range texts {
 		b.occurrences, b.listElements, b.fieldLength = b.occurrences[:0], b.listElements[:0], 0
 		b.tokenizer.VisitTokens(text, b.visitToken)
-		b.spellings.VisitTerms(text, b.visitSpelling)
 		unitFrequency := b.fields[i].computeUnitFrequency(b.fieldLength + b.tokenizer.GetSkippedCount())
 		for _, index := range b.occurrences {
 			b.frequencies[index] += unitFrequency
@@ -156,7 +150,12 @@ func (b *Batch) addToken(token analyzer.Token) {
 		b.fieldLength++
 	}
 	termIndex := b.internWord(token.Word)
-	term, stemIndex := &b.terms[termIndex], b.addPosting(termIndex)
+	term := &b.terms[termIndex]
+	if int(term.postingEnd) <= b.documentStart {
+		b.postings, b.frequencies = append(b.postings, Posting{TermIndex: termIndex}), append(b.frequencies, 0)
+		term.postingEnd = uint32(len(b.postings))
+	}
+	stemIndex := term.postingEnd - 1 - uint32(b.documentStart)
 	if token.ListLength == 0 {
 		b.occurrences = append(b.occurrences, stemIndex)
 	} else {
@@ -168,22 +167,6 @@ func (b *Batch) addToken(token analyzer.Token) {
 	if len(b.prefix) > 0 {
 		b.recordCompletion(token.Word, b.termBytes[term.start:term.end], stemIndex)
 	}
-}
-
-func (b *Batch) addSpellingTerm(_, term []byte) {
-	if len(b.frequencies) < MaxDocumentTerms {
-		b.occurrences = append(b.occurrences, b.addPosting(b.internTerm(term)))
-	}
-}
-
-// addPosting gives the last document the term, unless it has it, and returns its index in frequencies.
-func (b *Batch) addPosting(termIndex uint32) (frequencyIndex uint32) {
-	term := &b.terms[termIndex]
-	if int(term.postingEnd) <= b.documentStart {
-		b.postings, b.frequencies = append(b.postings, Posting{TermIndex: termIndex}), append(b.frequencies, 0)
-		term.postingEnd = uint32(len(b.postings))
-	}
-	return term.postingEnd - 1 - uint32(b.documentStart)
 }
 
 // internWord stems a word and looks up its term only once for most batches.

@@ -110,24 +110,3 @@ func TestElementsOfAListShareOneOccurrence(t *testing.T) {
 		assert.Equal(t, expectedImpact, batch.GetImpact("39"), text)
 	}
 }
-
-func TestSelectedInitialsKeepTheImpactsOfSpellingTerms(t *testing.T) {
-	textAnalyzer, err := analyzer.New("es@2")
-	require.NoError(t, err)
-	field, err := NewField(1, 2)
-	require.NoError(t, err)
-	texts := [][]byte{[]byte("Comía y bebía, ¿comió?"), []byte("zapatos ÁNDALE envía")}
-	all, selected := NewBatch(textAnalyzer, []Field{field, field}), NewBatch(textAnalyzer, []Field{field, field})
-	all.AddDocument(texts)
-	assert.Equal(t, all.GetImpact("comi"), all.GetImpact("com"+analyzer.SpellingMarker))
-	assert.NotZero(t, all.GetImpact(string(analyzer.AppendWordTerm(nil, "zapatos", true))))
-	for i := range all.GetTermCount() {
-		if term := string(all.GetTerm(i)); !analyzer.IsWordTerm(term) {
-			var initials analyzer.Initials
-			initials.AddTerm(term)
-			selected.SelectInitials(&initials)
-			selected.AddDocument(texts)
-			assert.Equal(t, all.GetImpact(term), selected.GetImpact(term), "%q", term)
-		}
-	}
-}

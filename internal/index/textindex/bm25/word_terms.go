@@ -21,8 +21,7 @@ type stemState struct {
 
 // recordWord collects what addWordTerms needs to know about a token.
 func (b *Batch) recordWord(word, stem []byte, stemIndex uint32) {
-	// The indexes between those of the stems belong to spelling terms.
-	for int(stemIndex) >= len(b.stemStates) {
+	if int(stemIndex) == len(b.stemStates) {
 		b.stemStates = append(b.stemStates, stemState{})
 	}
 	if bytes.Equal(word, stem) {

@@ -3,9 +3,7 @@ package expansion
 import (
 	"maps"
 	"slices"
-	"strings"
 
-	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
 	"github.com/lagbound/lagbound/internal/index/textindex/termstats"
 	"github.com/lagbound/lagbound/internal/index/textindex/textquery"
 )
@@ -55,11 +53,6 @@ func (b *attemptBuilder) addEquivalents() {
 		}
 		if len(word.elements) > 0 {
 			b.addAlternative(i, word.elements, b.weights[i])
-		}
-		for _, term := range word.spellings {
-			// Like a correction, it ranks below the typed term, because Snowball also takes "batería" for a verb.
-			weight := b.statistics.ComputeWeight(strings.TrimSuffix(term, analyzer.SpellingMarker))
-			b.addAlternative(i, phrase{term}, min(b.weights[i], weight)/2)
 		}
 	}
 }

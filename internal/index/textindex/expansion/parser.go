@@ -4,7 +4,6 @@ package expansion
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/lagbound/lagbound/internal/index/textindex/analyzer"
@@ -38,8 +37,6 @@ type typedWord struct {
 	equivalents []phrase
 	// elements has the first numbers of a list such as "38,39,40". Together they can replace it.
 	elements phrase
-	// spellings has the other terms that a record may have for a word of the same stem. See analyzer.SpellingMarker.
-	spellings []string
 }
 
 // ParsedQuery is the analyzed text of a query.
@@ -60,26 +57,7 @@ func (p *Parser) ParseQuery(text string) (*ParsedQuery, error) {
 		return nil, fmt.Errorf("query has %d terms, but the limit is %d", len(words), textquery.MaxTerms)
 	}
 	p.synonyms.addEquivalents(words)
-	p.addSpellings(words, text)
 	return &ParsedQuery{analyzer: p.analyzer, words: words}, nil
-}
-
-// addSpellings takes the words of text.
-func (p *Parser) addSpellings(words []typedWord, text string) {
-	if !p.analyzer.HasSpellingTerms() {
-		return
-	}
-	tokenizer, spellings := p.analyzer.NewTokenizer(), map[string][]string{}
-	p.analyzer.NewSpellingScanner().VisitTerms([]byte(text), func(word, term []byte) {
-		folded, stem := tokenizer.FoldText(string(word)), strings.TrimSuffix(string(term), analyzer.SpellingMarker)
-		spellings[folded] = append(spellings[folded], stem, string(term))
-	})
-	for i := range words {
-		word := &words[i]
-		if word.spellings = slices.Clone(spellings[word.word]); analyzer.MayBeSpelledStem(word.term) {
-			word.spellings = append(word.spellings, word.term+analyzer.SpellingMarker)
-		}
-	}
 }
 
 // Truncate keeps the terms that a node of the previous release takes. If it drops any, each attempt is incomplete.
