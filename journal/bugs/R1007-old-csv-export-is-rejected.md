@@ -1,18 +1,14 @@
-# R1007: `import` rejected some CSV exports of 0.4.0
+# R1007: `import` rejects some CSV exports of 0.4.0
 
-It was a known issue of 0.6.0 without a test. **Reproduced by** a model developer.
+**Status:** open. It was a known issue without a test. **Reproduced by** a model developer.
 
 **How it showed.** An export of 0.4.0 had the id `id`. The import took that row for a header, and imported nothing.
 
 **Cause.** That release does not escape the cells that `import` now rejects as signs of a damaged file, as in [W99](W99-byte-order-mark-becomes-part-of-id.md).
-Its exports seemed to have no mark that tells them from such a file.
 
-**Fix.** They have one: their rows ascend by key, which is a hash of the id. The reader adds the missing escapes to a row if the file starts as an export does,
-all rows up to the next one ascend, and the row has an export's cell count, line break and embedding cell. In any other row those cells are rejected as before.
+**Why it is open.** Such an export has no mark that tells it from a damaged file.
 
-**Tests.** `TestExportOfAnOldReleaseIsReadWhole` fails without the fix. `TestUnescapedCellIsRejectedInARowThatNoExportHas` covers the rejections that stay.
-`TestUnescapedByteOrderMarkInAnExportIsRejected` had two rows that an export can have, and now has them out of order.
-Exports of 3,000 records by the binaries of 0.3.0 and 0.4.0, with such ids and keywords, were imported and compared, as CSV and as TSV.
+**An attempt, which was undone (3afa1266).** The rows of an export ascend by the hash of their ids, so the reader accepted those cells in rows with that order. It imported 3,000 fuzzed records of 0.3.0 and 0.4.0 exactly.
+But a wrong encoding keeps the order too. A model tester (W1164) passed a current export through one, and all 200 damaged rows replaced intact text, with exit status 0. A refusal that names its cause is better.
 
-**Cost.** The import of an export hashes each id once more. A file that differs from an export only in such a cell is read as that export, because the bytes are the same.
-That includes `\N` which is typed into a keyword's cell, and one in n + 1 single rows that are appended to an export of n rows.
+**Test.** `r1007_old_csv_export_is_rejected.py`.

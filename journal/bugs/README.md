@@ -758,7 +758,7 @@
 - [R1004: slow syncs on a majority lower a shard's capacity (open)](R1004-slow-syncs-lower-capacity.md)
 - [R1005: the Go client sends its first write twice despite `DisableRetries` (open)](R1005-go-client-sends-first-write-twice.md)
 - [R1006: a Python write with a key ends after 5 minutes (open)](R1006-python-write-with-a-key-ends-after-five-minutes.md)
-- [R1007: `import` rejects some CSV exports of 0.4.0](R1007-old-csv-export-is-rejected.md)
+- [R1007: `import` rejects some CSV exports of 0.4.0 (open)](R1007-old-csv-export-is-rejected.md)
 - [R1008: the drop of a text field delays counts with a text (open)](R1008-text-field-drop-delays-counts.md)
 - [H1020: after a restart on an ext4 that root had filled, a purge freed nothing](H1020-replay-prevents-the-refill-of-roots-share.md)
 - [R1021: no backup was possible on an ext4 that root had filled](R1021-backup-fails-on-root-filled-disk.md)

@@ -83,8 +83,7 @@ func TestUnescapedByteOrderMarkInAnExportIsRejected(t *testing.T) {
 	const header = "\uFEFFid,seller,embedding,payload\n"
 	options := newOptions(t, record.DefaultFieldTypes)
 	for _, row := range []string{"\uFEFFa,s,,\n", "\"\uFEFFa,b\",s,,\n", "\uFEFF,,,\n"} {
-		// The key of a116 starts with 0xff, so no export has row after it.
-		_, err := readRecords(CSV, header+"a116,s,,\n"+row, options)
+		_, err := readRecords(CSV, header+"a,s,,\n"+row, options)
 		require.ErrorContains(t, err, "U+FEFF is part of the id", "row %q", row)
 	}
 	records, err := readRecords(CSV, header+"a,s,,\n"+header+"b,s,,\n\uFEFF", options)

@@ -40,7 +40,6 @@ type csvReader struct {
 	isWidthKnown bool
 	// isExport says that the current file starts as a CSVWriter's output does.
 	isExport bool
-	order    exportOrder
 }
 
 // NewCSVReader reads a table whose first non-blank line is its header. The
@@ -170,7 +169,6 @@ func (r *csvReader) ReadRow() (Row, error) {
 		}
 		line, _ := r.rows.FieldPos(0)
 		r.lastLine = r.lines.headerLine + int64(line)
-		r.addMissingEscapes(cells)
 		markedCell := cells[0]
 		cells[0] = trimMark(cells[0]) // An appended file may start with a byte order mark.
 		switch {
@@ -189,7 +187,6 @@ func (r *csvReader) ReadRow() (Row, error) {
 				return Row{}, err
 			}
 			r.isExport = markedCell != cells[0] && exportHeaderPattern.MatchString(strings.TrimRight(r.lines.line, "\r\n"))
-			r.order = exportOrder{}
 		}
 	}
 }
