@@ -6,7 +6,8 @@
 
 **Cause.** The fix of W322 clears empty cells and nulls, but this export omitted absent values.
 
-**Fix.** A row with a source version ends with a `null` for each absent field, embedding and payload. They follow the `fields` object, so programs that read it see no change.
+**Fix.** A row with a source version lists its absent fields, embeddings and payload under `$absent`, and the importer treats them as a table's empty cells. The importer of 0.6.0 needs `--ignore-columns '$absent'`.
+A first fix wrote a `null` for each. A model tester showed that those also cleared values with `--ignore-columns source_version` (L1160), and got edited rows, and rows for a smaller schema, rejected (R1161).
 Letting the importer clear what such a row omits was rejected: a page of a query has the same form, and usually omits the embeddings.
 
 **Test.** `TestImportOfALaterExportClearsWhatTheSourceHasRemoved`.

@@ -285,6 +285,8 @@ func TestImportOfALaterExportClearsWhatTheSourceHasRemoved(t *testing.T) {
 		// Another program may add an embedding under the same source version.
 		target.requireSuccess("patch " + id + " --named-embedding image=[3,4]")
 		require.Contains(t, target.requireSuccess("import "+path), "changed nothing", name)
+		// L1160: without its source version, the row clears nothing.
+		target.requireSuccess("import --ignore-columns source_version " + path)
 		require.Contains(t, target.requireSuccess("get --json "+id), `"image":[3,4]`, name)
 	}
 }

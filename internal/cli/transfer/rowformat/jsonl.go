@@ -2,6 +2,7 @@ package rowformat
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -19,7 +20,10 @@ import (
 
 const (
 	maxCachedKeyCount = 256
+	maxCachedKeyBytes = 256
 	jsonNull          = "null"
+	// absentKey, beside a fields object, lists the keys that a table would have with an empty cell.
+	absentKey = "$absent"
 )
 
 var pagePrefix = []byte(`{"records":[`)
@@ -45,6 +49,8 @@ type jsonLinesReader struct {
 	// columns caches resolved keys, and filled holds the current row's.
 	columns map[string]column
 	filled  []column
+	// absentColumns caches the elements of absentKey. It has ignoredRole for those that no column matches.
+	absentColumns map[string]column
 	// ignoredKeys are those of the current row, and checkedKeys the last ones that passed checkIgnoredColumns.
 	ignoredKeys, checkedKeys []string
 }
@@ -53,7 +59,9 @@ type jsonLinesReader struct {
 // object, or of its member "fields". A response of a query or search gives one row
 // for each of its records.
 func NewJSONLinesReader(input io.Reader, options ReadOptions) Reader {
-	return &jsonLinesReader{options: options, splitter: newJSONSplitter(input), columns: map[string]column{}}
+	return &jsonLinesReader{
+		options: options, splitter: newJSONSplitter(input), columns: map[string]column{}, absentColumns: map[string]column{},
+	}
 }
 
 func (r *jsonLinesReader) ReadRow() (Row, error) {
@@ -142,7 +150,12 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 			return err
 		}
 	}
+	var absentKeys string
 	for _, member := range r.members {
+		if isNested && member.key == absentKey {
+			absentKeys = member.value
+			continue
+		}
 		if isNested {
 			if isResult, err := r.isResultKey(member.key); err != nil {
 				return err
@@ -162,11 +175,41 @@ func (r *jsonLinesReader) decodeLine(line []byte, builder *rowBuilder) error {
 			return err
 		}
 	}
+	if err := r.setAbsent(absentKeys, builder); err != nil {
+		return err
+	}
 	if !slices.Equal(r.ignoredKeys, r.checkedKeys) {
 		if err := r.options.checkIgnoredColumns(r.ignoredKeys); err != nil {
 			return err
 		}
 		r.checkedKeys = slices.Clone(r.ignoredKeys)
+	}
+	return nil
+}
+
+// setAbsent takes the value of absentKey, or "". It skips the keys that the row has, or that this import cannot write.
+func (r *jsonLinesReader) setAbsent(encodedKeys string, builder *rowBuilder) error {
+	if encodedKeys == "" || findName(r.options.IgnoredColumns, absentKey) >= 0 {
+		return nil
+	}
+	var keys []string
+	if err := json.Unmarshal([]byte(encodedKeys), &keys); err != nil {
+		return fmt.Errorf("key %q is %.64q, expected an array of keys", absentKey, encodedKeys)
+	}
+	for _, key := range keys {
+		destination, isCached := r.absentColumns[key]
+		if !isCached {
+			var err error
+			if destination, err = r.options.resolveColumn(key); errors.Is(err, ErrUnconfirmedSchema) {
+				return err
+			}
+			if len(r.absentColumns) < maxCachedKeyCount && len(key) <= maxCachedKeyBytes {
+				r.absentColumns[key] = destination
+			}
+		}
+		if destination.role != ignoredRole && !slices.Contains(r.filled, destination) {
+			builder.setMissing(destination)
+		}
 	}
 	return nil
 }
@@ -264,7 +307,7 @@ func (r *jsonLinesReader) setMember(member jsonMember, builder *rowBuilder) (err
 		if destination, err = r.options.resolveColumn(member.key); err != nil {
 			return err
 		}
-		if len(r.columns) < maxCachedKeyCount && len(member.key) <= 256 {
+		if len(r.columns) < maxCachedKeyCount && len(member.key) <= maxCachedKeyBytes {
 			r.columns[member.key] = destination
 		}
 	}
@@ -310,7 +353,7 @@ func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 			source.Payload = payload
 		}
 		if w.buffer = jsonapi.AppendRecord(w.buffer, source); source.GetSourceVersion() != 0 {
-			w.buffer = append(w.appendNulls(w.buffer[:len(w.buffer)-1], source), '}')
+			w.buffer = append(w.appendAbsent(w.buffer[:len(w.buffer)-1], source), '}')
 		}
 		w.buffer = append(w.buffer, '\n')
 	}
@@ -318,31 +361,32 @@ func (w *jsonLinesWriter) WriteRecords(records []*lagboundv1.Record) error {
 	return err
 }
 
-// appendNulls adds a member for each value that source lacks, as a table has an empty cell.
+// appendAbsent adds the member absentKey, if source lacks any value.
 // An import keeps what a row omits, so the record would otherwise have older values under the row's source version.
-func (w *jsonLinesWriter) appendNulls(buffer []byte, source *lagboundv1.Record) []byte {
-	appendNull := func(key string) {
-		buffer, _ = jsontext.AppendQuote(append(buffer, ','), key) // The only error is invalid UTF-8.
-		buffer = append(buffer, ":"+jsonNull...)
-	}
+func (w *jsonLinesWriter) appendAbsent(buffer []byte, source *lagboundv1.Record) []byte {
+	var keys []string
 	for _, field := range w.schema.Fields {
 		if field.ID != sourceVersionField && source.GetFields()[field.Name] == nil {
-			appendNull(fieldPrefix + field.Name)
+			keys = append(keys, fieldPrefix+field.Name)
 		}
 	}
 	for embedding := range w.schema.AllEmbeddings {
 		switch {
 		case len(source.GetEmbeddingValues(embedding.Name)) > 0:
 		case embedding.Name == record.DefaultEmbeddingName:
-			appendNull("embedding")
+			keys = append(keys, "embedding")
 		default:
-			appendNull(embeddingPrefix + embedding.Name)
+			keys = append(keys, embeddingPrefix+embedding.Name)
 		}
 	}
 	if source.GetPayload() == "" {
-		appendNull("payload")
+		keys = append(keys, "payload")
 	}
-	return buffer
+	if len(keys) == 0 {
+		return buffer
+	}
+	encoded, _ := json.Marshal(keys) // The only error is invalid UTF-8, which no name has.
+	return append(append(buffer, `,"`+absentKey+`":`...), encoded...)
 }
 
 func (*jsonLinesWriter) Close() error { return nil }

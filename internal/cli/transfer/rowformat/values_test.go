@@ -1,14 +1,17 @@
 package rowformat
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	lagboundv1 "github.com/lagbound/lagbound/api/lagbound/v1"
+	"github.com/lagbound/lagbound/client"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/frontend/jsonapi"
@@ -170,4 +173,16 @@ func TestParquetTypeIsRefusedWithAdviceForItsField(t *testing.T) {
 	records, err := readParquetRows(t, localRow{"a", 0})
 	require.NoError(t, err)
 	require.Empty(t, records[0].Fields)
+}
+
+// R1161
+func TestAbsentKeysClearOnlyKnownValuesThatTheRowOmits(t *testing.T) {
+	const line = `{"id":"a","source_version":1,"fields":{"seller":"s"},"$absent":["fields.seller","fields.price","fields.x"]}`
+	options := newOptions(t, record.DefaultFieldTypes)
+	options.Mode = Upsert
+	row, err := NewJSONLinesReader(strings.NewReader(line), options).ReadRow()
+	require.NoError(t, errors.Join(err, row.Err))
+	require.Len(t, row.Operation.Fields, 2)
+	require.Equal(t, "s", row.Operation.Fields["seller"].GetKeyword())
+	require.True(t, proto.Equal(client.Null(), row.Operation.Fields["price"]))
 }
