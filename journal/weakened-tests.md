@@ -60,7 +60,7 @@ With stalls of up to 6 s, 9 of 75 cases failed before: five for the first cause,
 | failure | cause |
 |---|---|
 | `TestIndexComesFromTheOtherSurvivorIfTheSenderFails/paused` | The test waited until the spare votes, but counted learners. Its pause then took a shard's majority, so the other survivor did not serve. It now also waits for the removal of the lost node. It failed 2 of 2 runs before, and passed 3 of 3 after. |
-| `TestMatrix`, 30 cases with 6,000 matches among 12,000 rows | No commit caused it: 0.6.0 fails too, as does the commit that recorded the rows. With AVX-512, a range filter is cheaper, so the planner measures every match. The cases that were run with `GODEBUG=cpu.avx512f=off` pass. The matrix now plans with the costs of AVX2, and no row was saved again. |
+| `TestMatrix`, 30 cases with 6,000 matches among 12,000 rows | No commit caused it: 0.6.0 fails too, as does the commit that recorded the rows. With AVX-512, a range filter is cheaper, so the planner measures every match. The cases that were run with `GODEBUG=cpu.avx512f=off` pass. The matrix now plans with the costs of AVX2, and no row was saved again. It then passed whole in the long tier. |
 
 That plan is not always the faster one. In those 30 cases, measuring every match took 65 to 986 µs of CPU time, and the other plan 36 to 311 µs.
 The first is slowest where the components have very different scales, which the planner's estimate ignores.
