@@ -84,7 +84,7 @@ func listDirectedHazards() []directedHazard {
 		{"stamp-outlasts-successor", operations, "TestRecoverStopsPausedNodes",
 			replaceText("node/outdated_proof.go", "n.runDirectory.RevokeStamp()", "error(nil)")},
 		{"lost-nodes-await-no-survivor", operations, "TestLostNodesAwaitASurvivorThatIsNoMember",
-			replaceText(nodeSource, "n.proof.get().listSurvivors()", "nil")},
+			replaceText(nodeSource, "n.proof.get().listSurvivors()", "[]transport.NodeID(nil)")},
 		{"reboot-awaits-no-replaced-member", operations, "TestLostNodesAwaitASurvivorThatIsNoVoter",
 			replaceText(nodeSource, "n.cluster.ListReplacedMembers", "nil")},
 		{"former-replicas-are-forgotten", operations, "TestLostNodesAwaitASurvivorThatIsNoVoter",
