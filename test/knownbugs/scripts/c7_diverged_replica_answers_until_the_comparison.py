@@ -9,7 +9,7 @@ import time
 
 from cluster import BASE_PORT, Cluster
 from peer_proxy import PROXY_OFFSET, PeerProxy
-from support import IS_CONTROL, report_verdict, write_all
+from support import IS_CONTROL, report_verdict, wait_for_leader, write_all
 
 WRITTEN, ALTERED, READ_SECONDS = "price is 5", "price is 7", 5
 
@@ -18,7 +18,7 @@ if __name__ == "__main__":
     proxies = [PeerProxy(cluster, index) for index in range(cluster.node_count)]
     with cluster:
         write_all(cluster, [{"op": "put", "id": "first"}])
-        leader_index = int(cluster.get_status()["shards"][0].get("leader", "n0")[1:])
+        leader_index = wait_for_leader(cluster)
         follower_index = (leader_index + 1) % cluster.node_count
         if not IS_CONTROL:
             proxies[follower_index].replacement = (WRITTEN.encode(), ALTERED.encode())

@@ -9,8 +9,8 @@ import subprocess
 import sys
 import tempfile
 
-from cluster import BASE_PORT, Cluster
-from support import exit_with_verdict, write_schema
+from cluster import BASE_PORT, SETUP_TIMEOUT, Cluster
+from support import exit_with_verdict, wait_until, write_all, write_schema
 
 BATCH_SIZE, GROUP_SIZE = 100, 1 if "--control" in sys.argv else 100
 
@@ -25,15 +25,21 @@ def run_command(cluster: Cluster, *arguments: str) -> subprocess.CompletedProces
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
+def get_capacity(cluster: Cluster) -> int:
+    """Waits for the indexes first, because the estimate is too low while they lag."""
+    body = {"consistency": "strong"}
+    assert wait_until(lambda: cluster.send_request("POST", "/v1/count", body)[0] == 200, SETUP_TIMEOUT), "counts fail"
+    nodes = wait_until(lambda: cluster.get_status().get("nodes"), SETUP_TIMEOUT)
+    assert nodes, "the node reports no status"
+    return int(nodes[0]["record_capacity"])
+
+
 def fill_cluster(cluster: Cluster) -> None:
     """Creates records up to 90% of the capacity."""
     count = 0
-    while count < 0.9 * cluster.get_status()["nodes"][0]["record_capacity"]:
+    while count == 0 or count < 0.9 * get_capacity(cluster):
         numbers = range(count, count + BATCH_SIZE)
-        errors = cluster.write_operations(
-            [{"op": "put", "id": f"m{i}", "fields": {"title": generate_text(i)}} for i in numbers]
-        )
-        assert not errors, errors[0]
+        write_all(cluster, [{"op": "put", "id": f"m{i}", "fields": {"title": generate_text(i)}} for i in numbers])
         count += BATCH_SIZE
 
 

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 
-from cluster import BASE_PORT, JSON, Cluster
+from cluster import BASE_PORT, JSON, SETUP_TIMEOUT, Cluster
 from support import exit_with_verdict, wait_until, write_all
 
 BINARY = os.path.abspath(sys.argv[1])
@@ -33,7 +33,7 @@ def count_reserve_files(cluster: Cluster) -> int:
 
 
 def run_scenario(cluster: Cluster) -> bool:
-    assert wait_until(lambda: count_reserve_files(cluster) >= 3, 30), "n2 has fewer than 3 reserve files after 30 s"
+    assert wait_until(lambda: count_reserve_files(cluster) >= 3, SETUP_TIMEOUT), "n2 has fewer than 3 reserve files"
     cluster.stop_node(2)
     operations: list[JSON] = [{"op": "put", "id": f"m{i}", "payload": {"text": "x" * 50_000}} for i in range(600)]
     write_all(cluster, operations, batch_size=10)
@@ -43,7 +43,7 @@ def run_scenario(cluster: Cluster) -> bool:
         fill_disk(f"{cluster.directory}/n2")
     cluster.start_node(1)
     cluster.start_node(2)
-    assert wait_until(lambda: all(cluster.send_request("GET", "/metrics", index=i)[0] == 200 for i in (1, 2)), 60)
+    assert wait_until(cluster.is_listening, SETUP_TIMEOUT), "a node has not started"
 
     def can_count_records() -> bool:
         return cluster.send_request("POST", "/v1/count", {}, index=1, timeout=5)[0] == 200
@@ -51,7 +51,7 @@ def run_scenario(cluster: Cluster) -> bool:
     if wait_until(can_count_records, READ_TIMEOUT):
         return False
     os.remove(f"{cluster.directory}/n2/filler")
-    assert wait_until(can_count_records, 90), "counts still fail 90 s after the space was freed"
+    assert wait_until(can_count_records, SETUP_TIMEOUT), "counts still fail after the space was freed"
     return True
 
 

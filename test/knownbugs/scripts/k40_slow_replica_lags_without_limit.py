@@ -7,7 +7,7 @@ import time
 
 from cluster import BASE_PORT, JSON, Cluster
 from peer_proxy import PROXY_OFFSET, PeerProxy
-from support import exit_with_verdict, wait_until, write_all
+from support import exit_with_verdict, wait_for_leader, write_all
 
 BYTES_PER_SECOND, WRITE_SECONDS, LAG_BOUND_SECONDS = 100_000, 20, 5
 
@@ -18,17 +18,11 @@ def get_record_count(cluster: Cluster, index: int) -> int | None:
     return next((int(node["record_count"]) for node in nodes if node["name"] == f"n{index}"), None)
 
 
-def find_follower(cluster: Cluster) -> int | None:
-    leaders = [shard["leader"] for shard in cluster.get_status().get("shards", [])]
-    return None if leaders in ([], [""]) else 1 if leaders == ["n2"] else 2
-
-
 if __name__ == "__main__":
     cluster = Cluster(sys.argv[1], BASE_PORT, init_flags=["--shards", "1"], peer_offset=PROXY_OFFSET)
     proxies = [PeerProxy(cluster, index) for index in range(cluster.node_count)]
     with cluster:
-        follower = wait_until(lambda: find_follower(cluster), 60)
-        assert follower, "the shard has no leader after 60 s"
+        follower = 1 if wait_for_leader(cluster) == 2 else 2
         proxies[follower].bytes_per_second = 0 if "--control" in sys.argv else BYTES_PER_SECOND
         written_count, deadline = 0, time.time() + WRITE_SECONDS
         while time.time() < deadline:

@@ -5,6 +5,7 @@ Usage: python3 r16_saved_results_slow_single_writes.py LAGBOUND [--control] [--d
 --default-memory uses 512 MiB and 8,000 writes/s for 13 minutes, instead of 128 MiB and up to 30,000 writes/s for 160 s.
 """
 
+# Needs idle cores.
 import os
 import subprocess
 import sys

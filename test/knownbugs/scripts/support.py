@@ -37,8 +37,25 @@ def wait_until(predicate: Callable[[], T], timeout: float, interval: float = 0.1
 
 def write_all(cluster: Cluster, operations: list[JSON], index: int = 0, batch_size: int = 500) -> None:
     for start in range(0, len(operations), batch_size):
-        errors = cluster.write_operations(operations[start : start + batch_size], index, timeout=90)
+        errors = cluster.write_operations(operations[start : start + batch_size], index, timeout=SETUP_TIMEOUT)
         assert not errors, f"a write failed: {errors[0]}"
+
+
+def wait_for_leader(cluster: Cluster) -> int:
+    """Returns the node index of the first shard's leader."""
+    name = wait_until(lambda: (cluster.get_status().get("shards") or [{}])[0].get("leader"), SETUP_TIMEOUT)
+    assert name, f"the first shard has no leader after {SETUP_TIMEOUT} s"
+    return int(name[1:])
+
+
+def read_record(cluster: Cluster, record_id: str, index: int = 0, timeout: float = SETUP_TIMEOUT) -> tuple[int, JSON]:
+    """Returns the first response with HTTP status 200 or 404, or the last one after timeout seconds."""
+    deadline = time.time() + timeout
+    while True:
+        status, body = cluster.send_request("GET", f"/v1/records/{record_id}", index=index)
+        if status in (200, 404) or time.time() >= deadline:
+            return status, body
+        time.sleep(0.1)
 
 
 def run_until_success(cluster: Cluster, *arguments: str, index: int = 0) -> None:

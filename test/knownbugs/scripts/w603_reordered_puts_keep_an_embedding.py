@@ -6,7 +6,7 @@
 import sys
 
 from cluster import BASE_PORT, Cluster
-from support import exit_with_verdict
+from support import exit_with_verdict, read_record, run_until_success, write_all
 
 if __name__ == "__main__":
     image = {"embeddings": {"image": None}} if "--control" in sys.argv else {}
@@ -16,8 +16,10 @@ if __name__ == "__main__":
         {"op": "delete", "source_version": 2},
     ]
     with Cluster(sys.argv[1], BASE_PORT, 1, init_flags=["--replicas", "1", "--dimensions", "2"]) as cluster:
-        assert cluster.send_request("PUT", "/v1/embeddings/image", {"dimensions": 2})[0] == 200
-        assert not cluster.write_operations([{**event, "id": "m1"} for event in events])
-        stored = cluster.send_request("GET", "/v1/records/m1")[1].get("embeddings", {}).get("image")
+        run_until_success(cluster, "embedding", "add", "image", "--dimensions", "2")
+        write_all(cluster, [{**event, "id": "m1"} for event in events])
+        status, record = read_record(cluster, "m1")
+    assert status == 200, f"the read got HTTP {status}: {record}"
+    stored = record.get("embeddings", {}).get("image")
     print(f"{'BUG' if stored else 'OK'}: the record has the image {stored}, expected that of the last row, None")
     exit_with_verdict(bool(stored))
