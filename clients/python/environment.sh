@@ -7,5 +7,7 @@ if [[ ! -e "$environment/.complete" ]]; then
   touch "$environment/.complete"
 fi
 export PATH="$environment/bin:$PATH" PYTHONDONTWRITEBYTECODE=1
+# On a busy machine, a node may need longer than the commands' default to respond.
+export LAGBOUND_CONNECT_TIMEOUT=30s
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT

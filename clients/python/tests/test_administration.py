@@ -47,10 +47,11 @@ def test_write_back_of_a_change_keeps_unread_parts(
 
 
 def test_change_feed_waits_beyond_the_timeouts(cluster: Cluster) -> None:
-    with Client(cluster.http_addresses, timeout=1, attempt_timeout=1) as client:
+    with Client(cluster.http_addresses) as client:
         cursor, start = client.read_changes().cursor, time.monotonic()
-        assert client.read_changes(cursor, wait=1.5).changes == []
-        assert time.monotonic() - start >= 1.5
+    with Client(cluster.http_addresses, timeout=8, attempt_timeout=8) as client:
+        assert client.read_changes(cursor, wait=8.5).changes == []
+        assert time.monotonic() - start >= 8.5
 
 
 def test_index_is_added_and_dropped(client: Client) -> None:

@@ -62,7 +62,9 @@ def test_query_search_count_and_purge(client: Client) -> None:
 
     page = client.query(order_by="price", descending=True, limit=2, consistency="strong")
     assert page.ids == ["m249", "m248"]
-    page = client.query(order_by="price", descending=True, limit=1, cursor=page.next_cursor)
+    page = client.query(
+        order_by="price", descending=True, limit=1, cursor=page.next_cursor, consistency="strong"
+    )
     assert page.ids == ["m247"]
     with pytest.raises(ValueError, match="with_embedding"):
         _ = page.embeddings

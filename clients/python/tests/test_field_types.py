@@ -67,8 +67,10 @@ def test_geo_points_are_filtered_and_sorted(client: Client) -> None:
     circle = {"location": {"within": {**berlin, "radius_meters": 10_000}}}
     assert client.query(circle, consistency="strong").ids == ["a"]
     nearest: OrderKey = {"field": "location", "near": berlin}
-    assert client.query(order_by=nearest).ids == ["a", "b", "c", "d"]
-    records = client.iterate_records(order_by=["promoted", nearest], page_size=1)
+    assert client.query(order_by=nearest, consistency="strong").ids == ["a", "b", "c", "d"]
+    records = client.iterate_records(
+        order_by=["promoted", nearest], page_size=1, consistency="strong"
+    )
     assert [record.id for record in records] == ["a", "c", "d", "b"]
     with pytest.raises(InvalidArgumentError, match="requires order_by to be a field name"):
         client.query(order_by=[nearest], descending=True)

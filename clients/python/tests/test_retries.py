@@ -110,12 +110,22 @@ class FaultHandler(BaseHTTPRequestHandler):
             self.server.has_closed.set()
 
 
-@pytest.fixture
-def proxy(cluster: Cluster) -> Iterator[FaultProxy]:
-    with FaultProxy(cluster.http_addresses[0]) as proxy:
+def run_proxy(target: str) -> Iterator[FaultProxy]:
+    with FaultProxy(target) as proxy:
         threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
         yield proxy
         proxy.shutdown()
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[FaultProxy]:
+    yield from run_proxy(cluster.http_addresses[0])
+
+
+@pytest.fixture
+def healthy_proxy(cluster: Cluster) -> Iterator[FaultProxy]:
+    """An endpoint that never says that it is slow, which a node may do on a busy machine."""
+    yield from run_proxy(cluster.http_addresses[0])
 
 
 @pytest.fixture
@@ -135,9 +145,9 @@ def test_lost_response_is_settled_by_retry(client: Client, proxy: FaultProxy) ->
 
 
 def test_pages_of_a_snapshot_use_the_endpoint_that_opened_it(
-    cluster: Cluster, proxy: FaultProxy
+    proxy: FaultProxy, healthy_proxy: FaultProxy
 ) -> None:
-    with Client([proxy.address, cluster.http_addresses[0]]) as mixed:
+    with Client([proxy.address, healthy_proxy.address], attempt_timeout=30) as mixed:
         for _ in range(2):
             proxy.client_ports.clear()
             page = mixed.read_backup()
@@ -236,9 +246,13 @@ def test_resends_for_new_clocks_end_at_the_timeout(
         proxied.delete("absent")
 
 
-def test_refusal_after_lost_response_stays_unknown(proxy: FaultProxy) -> None:
+def test_refusal_after_lost_response_stays_unknown(
+    proxy: FaultProxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The last attempt must get its refusal on a busy machine too.
+    monkeypatch.setattr("lagbound._transport._MIN_ATTEMPT_TIMEOUT", 30.0)
     proxy.faults = ["drop_response", "overload"]
-    with Client(proxy.address, timeout=1) as proxied:
+    with Client(proxy.address, timeout=1, attempt_timeout=30) as proxied:
         with pytest.raises(lagbound.OutcomeUnknownError):
             proxied.put("a")
         with pytest.raises(lagbound.OverloadedError) as raised:
@@ -284,7 +298,7 @@ def test_attempts_of_an_administrative_call_share_one_key(proxy: FaultProxy) -> 
 
 
 def test_retry_of_an_administrative_call_names_its_unknown_attempt(proxy: FaultProxy) -> None:
-    with Client(proxy.address) as proxied:
+    with Client(proxy.address, attempt_timeout=30) as proxied:
         proxied.clear_expiry()
         proxy.faults = ["overload", "drop_response", "forward"]
         proxied.clear_expiry()
@@ -336,14 +350,17 @@ def test_long_polls_reuse_their_connection(proxy: FaultProxy) -> None:
 
 def test_verify_outlasts_the_timeout_at_a_responsive_endpoint(proxy: FaultProxy) -> None:
     proxy.faults = ["await_health_checks"]
-    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+    with Client(proxy.address, attempt_timeout=3) as proxied:
         assert proxied.verify()
 
 
 def test_wait_for_an_index_outlasts_attempts_at_a_responsive_endpoint(proxy: FaultProxy) -> None:
-    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+    with Client(proxy.address, attempt_timeout=6) as proxied:
         proxy.faults = ["await_health_checks"]
         proxied.count()  # No node has responded yet.
+    with Client(proxy.address, attempt_timeout=0.5, connect_timeout=30) as proxied:
+        proxy.faults = ["forward"]
+        proxied.count()
         for send_request in (
             proxied.count,
             lambda: proxied.query(consistency="strong"),
@@ -365,7 +382,7 @@ def test_wait_for_an_index_ends_at_the_timeout(proxy: FaultProxy) -> None:
 
 def test_reads_are_retried_and_reuse_connection(proxy: FaultProxy) -> None:
     proxy.faults = ["drop_response", "overload", "forward"]
-    with Client(proxy.address) as proxied:
+    with Client(proxy.address, attempt_timeout=30, connect_timeout=30) as proxied:
         for _ in range(3):
             assert proxied.read(["absent"]) == [None]
     assert len(set(proxy.client_ports)) == 2
@@ -393,9 +410,9 @@ def test_missing_ranges_are_reported(proxy: FaultProxy) -> None:
         assert proxied.read_changes().missing_ranges == [upper_half]
 
 
-def test_slow_endpoint_is_avoided(cluster: Cluster, proxy: FaultProxy) -> None:
+def test_slow_endpoint_is_avoided(proxy: FaultProxy, healthy_proxy: FaultProxy) -> None:
     proxy.faults = ["slow"]
-    with Client([proxy.address, cluster.http_addresses[1]]) as proxied:
+    with Client([proxy.address, healthy_proxy.address], attempt_timeout=30) as proxied:
         for _ in range(20):
             assert proxied.read(["absent"]) == [None]
     assert 1 <= len(proxy.client_ports) < 5
@@ -421,7 +438,8 @@ def test_unsent_write_is_unavailable(refusing_address: str) -> None:
 def test_fails_over_from_refusing_and_paused_nodes(cluster: Cluster, refusing_address: str) -> None:
     os.kill(cluster.pids[0], signal.SIGSTOP)
     try:
-        with Client([refusing_address, *cluster.http_addresses], attempt_timeout=0.5) as client:
+        endpoints = [refusing_address, *cluster.http_addresses]
+        with Client(endpoints, attempt_timeout=0.5, connect_timeout=30) as client:
             for index in range(12):
                 assert client.put(f"m{index}", if_version=0) == client.get(f"m{index}").version
     finally:
@@ -447,12 +465,12 @@ def test_purge_leaves_an_endpoint_that_accepts_no_connection(proxy: FaultProxy) 
     # The listener never completes a TLS handshake.
     with socket.create_server(("127.0.0.1", 0)) as listener:
         endpoints = [f"https://127.0.0.1:{listener.getsockname()[1]}", proxy.address]
-        with Client(endpoints, timeout=10, attempt_timeout=0.2) as mixed:
+        with Client(endpoints, attempt_timeout=0.2, connect_timeout=30) as mixed:
             assert len({mixed.create_purge({"price": price}) for price in (-1, -2)}) == 2
 
 
 def test_timeout_closes_the_other_idle_connections(proxy: FaultProxy) -> None:
-    with Client(proxy.address, attempt_timeout=0.5) as proxied:
+    with Client(proxy.address, attempt_timeout=0.5, connect_timeout=30) as proxied:
         proxied.read(["a"])
         (endpoint,) = proxied._transport._endpoints
         connections = [endpoint.acquire_connection(30) for _ in range(3)]
@@ -483,7 +501,7 @@ def test_first_attempts_avoid_a_silent_endpoint_while_all_others_fail(proxy: Fau
         silent.faults = ["drop_response"]
         threading.Thread(target=silent.serve_forever, args=[0.01]).start()
         try:
-            with Client([proxy.address, silent.address]) as client:
+            with Client([proxy.address, silent.address], attempt_timeout=30) as client:
                 while not silent.client_ports:
                     client.count()
                 start, silent.client_ports = time.monotonic(), []

@@ -53,6 +53,7 @@ def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
         with_fields=["price"],
         with_payload=False,
         profile=True,
+        consistency="strong",
     )
     assert (page.ids, page.match_count, page.text_match) == (["a"], 1, "all")
     assert page.corrections == {"addidas": ["adidas"]}
@@ -68,12 +69,14 @@ def test_typed_search_returns_a_results_page(text_cluster: Cluster) -> None:
     stored = client.get("a")
     assert (stored.fields["title"], stored.fields["price"], stored.payload) == (titles["a"], 9, "a")
 
-    hybrid = client.search([2, 0, 0, 0], text={"query": "nik", "prefix": True}, max_distance=0)
+    hybrid = client.search(
+        [2, 0, 0, 0], text={"query": "nik", "prefix": True}, max_distance=0, consistency="strong"
+    )
     assert sorted(hybrid.ids) == ["b", "c"]
     count = client.count({"$text": "jakcet"}, sample_size=1000)
     assert (count, count.corrections, count.estimated) == (2, {"jakcet": ["jacket"]}, False)
     client.set_text(synonyms=[["lv", "louis vuitton"]])
-    assert client.query({"$text": "lv"}, count=True).match_count == 1
+    assert client.query({"$text": "lv"}, count=True, consistency="strong").match_count == 1
     with pytest.raises(InvalidArgumentError, match="weight"):
         client.add_index("title", "text", weight=0)
 
