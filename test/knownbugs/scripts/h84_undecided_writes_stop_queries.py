@@ -2,7 +2,7 @@
 third node cannot tell whether the last writes were acknowledged, so it answers no count.
 
 --control leaves the disk's space free."""
-# The leader's last commit notice races with its kill.
+# n1 must lead a shard, and log the last writes before it steps down.
 
 import os
 import shutil
@@ -38,6 +38,8 @@ def run_scenario(cluster: Cluster) -> bool:
     operations: list[JSON] = [{"op": "put", "id": f"m{i}", "payload": {"text": "x" * 50_000}} for i in range(600)]
     write_all(cluster, operations, batch_size=10)
     cluster.stop_node(0, 9)
+    undecided_puts = [{"op": "put", "id": f"undecided{i}"} for i in range(100)]
+    cluster.send_request("POST", "/v1/write", {"operations": undecided_puts}, index=1, timeout=3)
     cluster.stop_node(1)
     if not IS_CONTROL:
         fill_disk(f"{cluster.directory}/n2")
