@@ -78,10 +78,10 @@ func (n *node) removeRunDirectory(id transport.NodeID) {
 func (n *node) beginConfirmation() error {
 	verdict := n.runDirectory.GetVerdict()
 	if verdict == rundir.Matching || n.directory.isNew {
-		n.proof.isWaived.Store(len(n.runDirectory.ReadNote(waiverNoteName)) > 0)
+		n.loadWaiver()
 		return n.runDirectory.StartTracking()
 	}
-	n.setWaived(false)
+	n.writeWaiverNote(nil)
 	n.config.Logger.Info("each replica waits until its peers confirm that the data directory is current",
 		"local_stamp", verdict.String())
 	hasProof := n.proof.current.Load() != nil

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +10,7 @@ import (
 	"github.com/lagbound/lagbound/internal/replication/transport"
 )
 
-// waiverNoteName is the note in the run directory that is not empty if the local stamp depends on a waiver.
+// waiverNoteName is the note in the run directory that lists the waived witnesses, if the local stamp had a waiver.
 const waiverNoteName = "waiver"
 
 // errLaterWitness is the failure of a node that has stored its contact with a laterWitness.
@@ -28,25 +29,49 @@ func (p outdatedProof) listUnrefutedWitnesses(state *metadata.State, awaited []t
 	})
 }
 
-// setWaived records whether the node takes part without the confirmation of some witness.
-func (n *node) setWaived(isWaived bool) {
-	n.proof.isWaived.Store(isWaived)
-	var content []byte
-	if isWaived {
-		content = []byte{1}
-	}
-	if err := n.runDirectory.WriteNote(waiverNoteName, content); err != nil {
-		n.config.Logger.Warn("could not record a waiver in --run-dir", "is_waived", isWaived, "error", err)
+// loadWaiver continues the waiver of the process whose local stamp this one has.
+func (n *node) loadWaiver() {
+	if content := n.runDirectory.ReadNote(waiverNoteName); len(content) > 0 {
+		var waived []transport.NodeID
+		if json.Unmarshal(content, &waived) != nil {
+			waived = []transport.NodeID{0} // No node has this ID, so the waiver does not end.
+		}
+		n.proof.waived.Store(&waived)
 	}
 }
 
+// addWaiver records that the node takes part without the confirmation of witnesses.
+func (n *node) addWaiver(witnesses []transport.NodeID) {
+	n.proof.mutex.Lock()
+	defer n.proof.mutex.Unlock()
+	waived := append([]transport.NodeID{}, witnesses...)
+	if earlier := n.proof.waived.Load(); earlier != nil {
+		waived = slices.Compact(slices.Sorted(slices.Values(append(waived, *earlier...))))
+	}
+	n.proof.waived.Store(&waived)
+	content, _ := json.Marshal(waived) // Integers cause no error.
+	n.writeWaiverNote(content)
+}
+
+func (n *node) writeWaiverNote(content []byte) {
+	if err := n.runDirectory.WriteNote(waiverNoteName, content); err != nil {
+		n.config.Logger.Warn("could not record a waiver in --run-dir", "waived", string(content), "error", err)
+	}
+}
+
+// dependsOnWaiver reports whether some waived witness has not yet found this node's log current.
+func (n *node) dependsOnWaiver() bool {
+	waived := n.proof.waived.Load()
+	return waived != nil && slices.ContainsFunc(*waived, func(id transport.NodeID) bool { return !n.host.IsConfirmedBy(id) })
+}
+
 // handleLaterWitness is host.Config.OnLaterWitness. A node that all its witnesses have confirmed ignores
-// the witness, because the whole cluster was then rolled back. After a waiver, nothing shows that.
+// the witness, because the whole cluster was then rolled back. Nothing shows that while a waived one is absent.
 func (n *node) handleLaterWitness(id transport.NodeID, address string) (hasStopped bool) {
 	n.proof.mutex.Lock()
 	defer n.proof.mutex.Unlock()
 	proof := n.proof.get()
-	if !n.proof.isWaived.Load() {
+	if !n.dependsOnWaiver() {
 		return len(proof.LaterWitnesses) > 0
 	}
 	if witness := (laterWitness{id, address}); !slices.Contains(proof.LaterWitnesses, witness) {

@@ -51,8 +51,8 @@ type proofState struct {
 	mutex sync.Mutex
 	// current is nil without a proof.
 	current atomic.Pointer[outdatedProof]
-	// isWaived means that this process, or one whose local stamp it continues, has waived a witness.
-	isWaived atomic.Bool
+	// waived is nil unless this process, or one whose local stamp it continues, has had a waiver.
+	waived atomic.Pointer[[]transport.NodeID]
 }
 
 func (s *proofState) get() outdatedProof {
@@ -171,7 +171,7 @@ func formatSuccessorFact(incarnationID uint64) string {
 // refuteSuccessors follows a confirmation. The successors whose survivors have all answered have begun
 // from copies, so they do not stop the node again until it reboots.
 func (n *node) refuteSuccessors() {
-	if n.proof.isWaived.Load() || n.isGivenUp.Load() {
+	if n.proof.waived.Load() != nil || n.isGivenUp.Load() {
 		return
 	}
 	for _, s := range n.proof.get().Successors {
@@ -242,6 +242,6 @@ func (n *node) reviewWaiver(ctx context.Context) (refusal string) {
 		return fmt.Sprintf("cannot be resumed yet, because the node at %.300s is no member that it knows, and has not answered "+
 			"whether it has seen a later state of the data directory; repeat the command, or stop that node first", unanswered[0])
 	}
-	n.setWaived(true)
+	n.addWaiver(status.Awaited)
 	return ""
 }

@@ -11,5 +11,5 @@ import (
 func TestNodeWithoutMetadataTakesNoWaiver(t *testing.T) {
 	n := &node{cluster: &cluster.Manager{}}
 	require.Equal(t, "has not joined a cluster", n.reviewWaiver(t.Context()))
-	require.False(t, n.proof.isWaived.Load())
+	require.Nil(t, n.proof.waived.Load())
 }

@@ -40,7 +40,7 @@ A cluster that was never rolled back has every stamp and every committed update.
 
 **Tests.** `TestLaterWitnessStopsNodesThatRunOnAWaiver` replaces the script. `TestRollbackOfTheClusterEndsAnEarlierWaiver` covers the end of a waiver.
 
-**Cost.** A later node that was not reset stops a deliberately rolled-back cluster if that has needed a waiver, until an operator resumes it. An undone node detaches up to 1 s later if a member is paused, and only once it reaches the leader directly.
+**Cost.** A later node that was not reset stops a deliberately rolled-back cluster while a [waived voter](H1181-waiver-outlasts-its-witness.md) is absent, until an operator resumes it. An undone node detaches up to 1 s later if a member is paused, and only once it reaches the leader directly.
 
 **What no rule covers.** A start without a waiver ignores the witness: one that all current voters have confirmed, or one from a snapshot with `--run-dir`. Its disk, its run directory and its peers' answers
 equal those after a deliberate rollback of all nodes, beside which the same witness must change nothing.

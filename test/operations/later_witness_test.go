@@ -105,3 +105,25 @@ func TestRollbackOfTheClusterEndsAnEarlierWaiver(t *testing.T) {
 	c.waitUntilNotReady(later, "rolled back without node n4")
 	c.connectTo(c.nodes...).requireHealthy(10)
 }
+
+// H1181
+func TestWaiverEndsOnceTheWaivedVoterHasConfirmedTheRollback(t *testing.T) {
+	t.Parallel()
+	c, copied, later := killClusterWithLaterNode(t)
+	for i, process := range c.nodes {
+		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
+	}
+	rebootNodes(t, c.nodes[:2]...)
+	requireSuccess(t, "resume", "--without", "n3", "--endpoints", c.nodes[0].GRPCAddress)
+	waitUntilNodesAreReady(t, c.nodes[:2]...)
+	rebootNodes(t, c.nodes[2])
+	waitUntilNodesAreReady(t, c.nodes...)
+	// These keep their waivers, and become ready only after their handshakes with n3.
+	killNodes(c.nodes[:2]...)
+	startNodes(t, c.nodes[:2]...)
+	waitUntilNodesAreReady(t, c.nodes...)
+
+	startNodes(t, later)
+	c.waitUntilNotReady(later, "rolled back without node n4")
+	c.connectTo(c.nodes...).requireHealthy(10)
+}

@@ -44,6 +44,11 @@ func (c *startupCheck) addConfirmation(node transport.NodeID) (isLast bool) {
 
 func (c *startupCheck) isComplete() bool { return c.hasCompleted.Load() }
 
+// IsConfirmedBy reports whether a handshake with node has found the log current since the start.
+func (h *Host) IsConfirmedBy(node transport.NodeID) bool {
+	return (*h.startup.confirmedBy.Load())[node]
+}
+
 // HasPassedStartupCheck reports whether the peers that answered in time found the log current.
 func (h *Host) HasPassedStartupCheck() bool { return h.startup.isComplete() && h.ctx.Err() == nil }
 
@@ -85,7 +90,7 @@ func (h *Host) isKnownNode(node transport.NodeID) bool {
 
 // acceptsSender takes the messages of an unknown node only once a handshake has shown that it is of the log's history.
 func (h *Host) acceptsSender(node transport.NodeID) bool {
-	if (*h.startup.confirmedBy.Load())[node] || h.isKnownNode(node) {
+	if h.IsConfirmedBy(node) || h.isKnownNode(node) {
 		return true
 	}
 	h.getPeer(node)
@@ -109,7 +114,7 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		return err
 	}
 	h.confirmation.updateWitness(node, func(w *witnessState) { w.handshake = reply })
-	if !(*h.startup.confirmedBy.Load())[node] && h.startup.addConfirmation(node) {
+	if !h.IsConfirmedBy(node) && h.startup.addConfirmation(node) {
 		h.completeStartupCheck()
 	}
 	return nil
