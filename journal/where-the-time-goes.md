@@ -273,6 +273,22 @@ Two nodes advised `resume` without the node that was really lost, and none witho
 No run of this release on separate machines has had large embeddings or text, or lost unsynced writes, and the Raft log has changed since the last that did.
 How many whole pages do twelve machines serve beside the writes? Is every acknowledged write there after a zone, and then every machine, has lost power in a burst?
 
+Twelve nodes of 088d0b9b, on machines of 4 vCPUs in three zones, held 4,000,000 listings of 768 dimensions in `float16` with text, which filled half of the disks that can lose power. The load took 105 s.
+They got 12,000 changes of the mix `pages` and 1,250 key reads a second, with Zipf-distributed keys and sellers. Each row is one run of 12 s.
+
+| pages a second | page p50, p99 in ms | pages refused | write p99 in ms |
+|---|---|---|---|
+| 250 | 16, 53 | 0 | 96 |
+| 500 | 47, 174 | 0 | 180 |
+| 1,000 | 36, 167 | 0 | 120 |
+| 2,000 | 107, 1,521 | 54% | 223 |
+
+So the limit is near 1,000 pages a second, and twice that load still got 918 served and no write refused.
+
+In a burst of three times the writes, a zone then lost power for about 20 s, and later all machines did. Half were ready 4 s after their start, and the last after 10 s. Afterwards one machine had 50 disk operations a second and 100 ms of delay for 15 s.
+That raised write p99 from about 90 to 878 ms, and left search p99 under 60 ms. The run refused 7% of the writes, all in the burst, some for `read_delay` before any fault.
+**There was no violation and no unresolved write. All 4,188,366 ids were read back as expected, `verify` passed, and recall was at least 0.99.**
+
 ## What stands in the way
 
 | gap | the measurement that shows it | what would close it |
