@@ -161,12 +161,16 @@ func (w *fixtureWriter) createSchema() {
 		"--shards", strconv.Itoa(shardCount-1), "--dimensions", strconv.Itoa(dimensions))
 	for _, field := range []string{
 		"brand keyword", "sizes keyword_list", "rating float64", "promoted bool", "listed_at timestamp",
-		"location geo_point", "title text --weight=3 --mean-length=4", "description text",
+		"location geo_point", "title text --weight=3 --mean-length=4", "description text", "notes text",
 	} {
 		w.runCommand(strings.Fields("index add " + field)...)
 	}
 	w.runCommand("index", "drop", "seller")
 	w.runCommand("text", "set", "--language=en", "--synonyms=blazer,jacket")
+	// These leave an omitted field in the text index, and a count of repeated adds, in the metadata.
+	w.runCommand("index", "drop", "notes")
+	w.runCommand("index", "drop", "brand")
+	w.runCommand("index", "add", "brand", "keyword")
 	w.runCommand("embedding", "add", imageName, "--element-type=float16", "--dimensions", strconv.Itoa(imageDimensions))
 	w.expected.ExpiryTime = "03:30"
 	w.runCommand("expiry", "set", "expires_at", "--daily-at", w.expected.ExpiryTime)
