@@ -47,7 +47,11 @@ func (b *Budget) GetMaxEntryBytes() int {
 }
 
 // MeasureMaxWriteBytes returns the GetMaxWriteBytes of the budget of file, by a recent measurement.
-func MeasureMaxWriteBytes(file vfs.File) int {
+// It returns math.MaxInt without one if a write of byteCount is within every limit.
+func MeasureMaxWriteBytes(file vfs.File, byteCount int) int {
+	if byteCount <= minReserveFileBytes/2 {
+		return math.MaxInt
+	}
 	if f, isLow := checkLowDisk(file); isLow {
 		return f.fs.budget.GetMaxWriteBytes()
 	}
