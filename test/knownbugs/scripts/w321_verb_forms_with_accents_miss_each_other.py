@@ -6,7 +6,7 @@
 
 import sys
 
-from cluster import BASE_PORT, Cluster
+from cluster import BASE_PORT, SETUP_TIMEOUT, Cluster
 from support import exit_with_verdict, wait_until, write_all, write_schema
 
 if __name__ == "__main__":
@@ -16,13 +16,15 @@ if __name__ == "__main__":
 
         def count_matches(query: str) -> int:
             body = {"filter": {"$text": {"query": query, "typos": False}}}
-            status, response = cluster.send_request("POST", "/v1/count", body)
-            assert status == 200, response
-            return int(response["count"])
+            counts = wait_until(
+                lambda: {cluster.send_request("POST", "/v1/count", body)[1].get("count")} - {None}, SETUP_TIMEOUT
+            )
+            assert counts, f"the count of {query} failed"
+            return int(counts.pop() or 0)
 
         write_all(cluster, [{"op": "put", "id": name, "fields": {"title": title}} for name, title in titles.items()])
-        assert cluster.send_request("PUT", "/v1/text", {"language": "es"})[0] == 200
-        assert wait_until(lambda: count_matches("zapato"), 60), "the index has no stems"
+        assert wait_until(lambda: cluster.send_request("PUT", "/v1/text", {"language": "es"})[0] == 200, SETUP_TIMEOUT)
+        assert wait_until(lambda: count_matches("zapato"), SETUP_TIMEOUT), "the index has no stems"
         match_count = count_matches("comer")
     print(f"{'OK' if match_count else 'BUG'}: comer has {match_count} matches")
     exit_with_verdict(not match_count)
