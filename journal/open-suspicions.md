@@ -54,7 +54,7 @@ A model tester of 0.7.0 noted these, and did not reproduce them. None loses data
 
 ## Documents that disagree
 
-These remain of K48. [The others](bugs/K48-documents-disagree.md) are resolved.
+These remain of K48, for the documents of 0.4.0 and 0.6.0. [The others](bugs/K48-documents-disagree.md) are resolved.
 
 | id | one statement | what differs | evidence |
 |---|---|---|---|

@@ -137,7 +137,7 @@
 - [W39: an original that had set damaged data aside joined a recovered copy](W39-emptied-original-joins-copy.md)
 - [W40: after a long string, an HTTP batch lost a later string's spaces](W40-batch-drops-white-space.md)
 - [W41: paused lost nodes ignored a moved survivor whose `--join` had host names](W41-host-names-in-join-of-survivor.md)
-- [W42: lost nodes of an earlier release keep serving after `recover` at a new address](W42-old-lost-nodes-ignore-moved-survivor.md)
+- [W42: lost nodes of an earlier release keep serving after `recover` at a new address (open in those releases)](W42-old-lost-nodes-ignore-moved-survivor.md)
 - [W43: paused lost nodes keep serving if a moved survivor's `--join` gains them only after `recover`](W43-paused-lost-nodes-ignore-late-join.md)
 - [W44: full feed pages listed available shards as missing](W44-full-page-overloads-its-node.md)
 - [W45: lost nodes keep serving if they return after each has a replacement](W45-replaced-lost-nodes-keep-serving.md)
@@ -306,7 +306,7 @@
 - [H81: restarts on a full disk used up the reserve](H81-restarts-use-up-the-reserve.md)
 - [H82: on a full disk, a small store refused deletes before it could free a segment](H82-small-store-refuses-deletes.md)
 - [H83: a bad sector on a full disk did not count as damage](H83-bad-sector-on-a-full-disk.md)
-- [H84: with one node down and another full and far behind, reads stop](H84-full-lagging-node-stops-reads.md)
+- [H84: with one node down and another full and far behind, reads stop (partly open)](H84-full-lagging-node-stops-reads.md)
 - [H85: emptied lost nodes refused the invitation of a moved survivor, and never joined](H85-emptied-node-refuses-survivor.md)
 - [H86: `verify` failed while an index lagged by over a minute](H86-verify-under-a-long-lag.md)
 - [H87: after all nodes returned to copies, a query cursor and `export --resume` stayed `UNAVAILABLE`](H87-query-cursor-after-copies.md)
@@ -470,7 +470,7 @@
 - [K24: the reported lag could not show a breach](K24-lag-breach.md)
 - [K25: a suspend hid the age of a replica's index](K25-suspend-stops-the-clock.md)
 - [K32: a purge waited for a full index, and failing checkpoints retained the change log](K32-full-index-purge-and-change-log.md)
-- [K35: a large entry does not commit over slow peer links](K35-large-entry-on-a-slow-link.md)
+- [K35: a large entry does not commit over slow peer links (its first elections are open)](K35-large-entry-on-a-slow-link.md)
 - [K37: a killed Parquet export blocked the next one](K37-killed-parquet-export-blocks-next.md)
 - [K39: one client's calls make another's reads fail](K39-calls-crowd-out-reads.md)
 - [K40: a slow replica's index lags until it is replaced (open)](K40-slow-replica-lags.md)
@@ -481,11 +481,11 @@
 - [H967: a decommission gave zones a majority beside a node that was too slow](H967-decommission-ignores-a-too-slow-node.md)
 - [B876: an index that was behind kept all its changes on disk](B876-lagging-index-keeps-its-change-log.md)
 - [K41: reads that fail in a 3x burst (not reproduced)](K41-reads-in-a-burst.md)
-- [K42: memory without a budget](K42-memory-without-a-budget.md)
+- [K42 and U25: memory without a budget (U25 is open)](K42-memory-without-a-budget.md)
 - [K44: a batch of existing keywords was refused as if they were new](K44-existing-keywords-refused-as-new.md)
 - [K45: the backup of a full 0.3.0 cluster did not fit in the same memory](K45-backup-of-a-full-older-cluster.md)
 - [K46: a replica without a leader deferred all sweeps of a restarted node](K46-catch-up-never-ends.md)
-- [K48: three promises end at a limit of the disk](K48-disk-limits.md)
+- [K48: three promises end at a limit of the disk (partly open)](K48-disk-limits.md)
 - [K48: documents contradicted each other](K48-documents-disagree.md)
 - [K48: a JSON Lines export lost a payload's line breaks](K48-export-loses-line-breaks.md)
 - [K48: a facet above the scan budget was refused](K48-facet-above-scan-budget.md)
@@ -617,7 +617,7 @@
 - [W305: suggestions omitted a word whose stem is frequent](W305-suggestions-omit-word-with-frequent-stem.md)
 - [W306: after a rebuild, a later page used other terms than the first](W306-text-cursor-widens-after-rebuild.md)
 - [W320: with a language, a prefix missed words whose stem is shorter](W320-prefix-misses-stemmed-words.md)
-- [W321: accent folding broke the stemming of four languages](W321-folding-breaks-stemming.md)
+- [W321: accent folding broke the stemming of four languages (partly open)](W321-folding-breaks-stemming.md)
 - [W322: an import with source versions depended on the order of its rows](W322-import-source-versions-depend-on-order.md)
 - [W324: a synonym of `t-shirt` missed the records with `tshirt`](W324-synonym-drops-joined-form.md)
 - [W441: lost nodes served again after a reboot and a contact](W441-lost-nodes-confirm-each-other.md)
@@ -625,7 +625,7 @@
 - [W520: a resumed import skipped a row's source version](W520-resumed-import-skips-source-version.md)
 - [W527: corrections stayed out of date after an edit that keeps the stem](W527-statistics-keep-former-words.md)
 - [W530: import removed an apostrophe from CSV that other programs wrote](W530-csv-import-removes-apostrophe.md)
-- [W533: `25cm` did not find `25㎝`](W533-unit-characters-are-deleted.md)
+- [W533: `25cm` did not find `25㎝` (open on full nodes)](W533-unit-characters-are-deleted.md)
 - [W624: narrow floats changed in an import, and float64 is rounded twice to float16](W624-float16-values-change.md)
 - [W626: `import --mode replace` ignored `null` for an embedding in another case](W626-replace-import-ignores-null-embedding.md)
 - [W630: import dropped a valid row behind a rejected one with a higher source version](W630-import-counts-displaced-row-as-imported.md)
@@ -634,13 +634,13 @@
 - [Japanese and Korean suggestions stopped at two characters](japanese-and-korean-suggestions.md)
 - [A repeated `fork` reported success, or an unknown outcome, wrongly](repeated-fork.md)
 - [H343: on a full node, the drop of a text field freed nothing, and started a build that never ended](H343-text-drop-frees-no-memory.md)
-- [H710: the backup of a node that 0.6.0 has filled with grouped texts does not fit an equal node](H710-old-backup-of-grouped-texts-exceeds-equal-node.md)
+- [H710: the backup of a node that 0.6.0 has filled with grouped texts does not fit an equal node (open)](H710-old-backup-of-grouped-texts-exceeds-equal-node.md)
 - [H347: a node below its capacity could not rebuild its text index or restore its backup](H347-text-index-does-not-fit-after-rebuild.md)
 - [H364: a repair failed at 70% of the capacity](H364-text-index-does-not-fit-after-repair.md)
 - [H365: one update that cleared a text field stopped a cluster at 70% of its capacity](H365-clearing-a-text-field-fills-every-index.md)
 - [H380: on a default ext4, a program of root made the reserve useless](H380-root-program-defeats-disk-reserve.md)
 - [H386: a disk without free inodes drained the reserve unnoticed](H386-exhausted-inodes-drain-reserve.md)
-- [H1042: a node that missed the drop and the second add of an index before the finalization is not ready](H1042-index-added-again-before-finalization.md)
+- [H1042: a node that missed the drop and the second add of an index before the finalization is not ready (open beside 0.6.0)](H1042-index-added-again-before-finalization.md)
 - [H540: a node that missed the drop and the second add of an index did not become ready](H540-readded-index-keeps-node-unready.md)
 - [H600: damage that `verify` did not read stopped a later repair](H600-damage-that-verify-misses-stops-a-repair.md)
 - [H671: a restart cost a full node its text index](H671-restart-costs-a-full-node-its-text-index.md)
@@ -677,7 +677,7 @@
 - [W572: the console showed estimated facets as exact](W572-console-hides-estimates.md)
 - [W573: a facet's count did not predict a click](W573-facet-counts-mispredict.md)
 - [W574: the console counted a record that it could not return, and offered an empty page](W574-console-offers-empty-page.md)
-- [W603: reordered puts keep an embedding that the last row lacks](W603-reordered-puts-keep-an-embedding.md)
+- [W603: reordered puts keep an embedding that the last row lacks (open)](W603-reordered-puts-keep-an-embedding.md)
 - [W670: a version matched its numbers in any order, and its prefix found nothing](W670-versions-match-their-numbers-in-any-order.md)
 - [W673: `chanel 5` did not find `Chanel №5`](W673-symbol-hides-the-adjacent-number.md)
 - [W680: audits report a low recall for a large dense group of 4-bit codes](W680-audits-report-a-false-low-recall.md)
@@ -705,7 +705,7 @@
 - [H672: a backup of 0.6.0 did not fit nodes of the same size](H672-backup-of-0-6-0-needs-larger-nodes.md)
 - [H701: a node that must replay large batches did not become ready on an ext4 that root has filled](H701-replay-waits-on-root-filled-disk.md)
 - [W730: lost nodes served after a reboot if their repair was unfinished](W730-lost-nodes-serve-after-a-partial-repair.md)
-- [W731: lost nodes served after a reboot if they had decommissioned one of two survivors](W731-decommission-hides-a-survivor.md)
+- [W731 and W1100: lost nodes served after a reboot if they had decommissioned one of two survivors (open if they have removed all)](W731-decommission-hides-a-survivor.md)
 - [H850: a run of `scripts/fleet` misses its start if a node is behind](H850-fleet-run-misses-its-start.md)
 - [H468: empty 128 MiB nodes with 1,024 replicas refused five writes a second](H468-many-replicas-exhaust-request-memory.md)
 - [B892: small writes to many shards took a node above its memory limit](B892-change-index-grows-with-shards.md)
@@ -713,7 +713,7 @@
 - [H460: one unavailable shard made the Go client refuse reads of the others](H460-unavailable-shard-starves-go-reads.md)
 - [H461: while one shard was unavailable, nodes refused partial searches and other key reads](H461-unavailable-shard-starves-node.md)
 - [W851: a purge that had started was reported as not started](W851-started-purge-reported-as-not-started.md)
-- [R810: reads stop after two followers with full disks reboot](R810-rebooted-full-followers-stop-reads.md)
+- [R810: reads stop after two followers with full disks reboot (partly open)](R810-rebooted-full-followers-stop-reads.md)
 - [W920: the Go client's `Write` ignored `parts`, so a repeat applied again](W920-go-client-drops-the-keys-of-parts.md)
 - [R940: the deletion of `reset-*` undid `reset`](R940-deleted-reset-directory-undoes-reset.md)
 - [H941: the backup of a cluster whose change of the language waited for memory did not fit an equal cluster](H941-backup-during-a-language-change-does-not-fit.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of W322 clears empty cells and nulls, but this export omitted absent values.
 
-**Fix.** A row with a source version lists its absent fields, embeddings and payload under `$absent`, and the importer treats them as a table's empty cells. The importer of 0.6.0 needs `--ignore-columns '$absent'`.
+**Fix.** A row with a source version lists its absent fields, embeddings and payload under `$absent`, and the importer treats them as a table's empty cells. The importer of 0.6.0 needs `--ignore-columns '$absent'`, and otherwise rejects those rows (R1166), as the upgrade guide says.
 A first fix wrote a `null` for each. A model tester showed that those also cleared values with `--ignore-columns source_version` (L1160), and got edited rows, and rows for a smaller schema, rejected (R1161).
 Letting the importer clear what such a row omits was rejected: a page of a query has the same form, and usually omits the embeddings.
 

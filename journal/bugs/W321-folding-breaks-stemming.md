@@ -21,6 +21,9 @@ In Snowball's vocabularies, 3.9% of the Spanish words have one, 5.1% of the Turk
 Snowball also takes `batería` for a verb, which joins it with `bata`. Such a match had half the weight, but filters and counts do not rank.
 A model tester showed (W1163) that `$text` then selected `lotería` for `lote`, `galería` for `gala` and `María` for `mar`, also without `typos`. A purge could delete those records, which is worse than a missed verb form.
 
+The same tester showed (W1162) that about 1% of the Turkish words, such as `toplantı`, miss a plural that they found in 0.6.0: 26 of 2,602 pairs in Snowball's vocabulary. That is open, and spelling terms did not help.
+With its accents, Snowball takes the singular's `-tı` or `-dık` for a verb ending, and removes only `-lar` from the plural.
+
 **Its cost.** Only those six languages paid. One node of 512 MiB held 40,000 texts of 60 Zipf-distributed words of Snowball's vocabulary. These are µs of its CPU time, in three alternating runs on 3 cores of a busy AMD EPYC.
 
 | | `es` before | after | `tr` before | after |
