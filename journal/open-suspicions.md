@@ -49,7 +49,7 @@ A model tester of 0.7.0 noted these, and did not reproduce them. None loses data
 - A stopped leader delays the Go client's writes by 1.2 s, [about twice an election](onset-of-slowness.md).
 - A node or client that sheds writes [also sheds the repeats](bugs/R879-repeat-needs-admission.md) of applied ones.
 - An unavailable shard [postpones the next scheduled purge](bugs/R880-update-waits-for-every-shard.md).
-- A caller that cancels a combined write [cannot withdraw it](bugs/W960-timed-out-part-overwrites-the-next-write.md), so a node may retry it for 3 s. The guarantees allow that.
+- A caller that cancels a combined write [cannot withdraw it](bugs/W960-timed-out-part-overwrites-the-next-write.md), so a node may retry it for 3 s. The guarantees allow that. [W1165](bugs/W1165-canceled-part-overwrites-the-next-write.md) is the case of a paused leader.
 - The scan of the largest filter [uses memory without a budget](bugs/K42-memory-without-a-budget.md). It stayed below the limit.
 
 ## Documents that disagree

@@ -786,6 +786,7 @@
 - [R1050: the return of a leadership gave refused writes an unknown outcome](R1050-handover-gives-unknown-outcome.md)
 - [R1051: `fork` and `recover` took a stalled node for an absent one](R1051-stalled-copy-ends-fork.md)
 - [W1124: a leader that resumed after a short pause applied timed-out parts of combined writes](W1124-paused-node-applies-timed-out-parts.md)
+- [W1165: a canceled part of a combined write overwrites its caller's next write (open)](W1165-canceled-part-overwrites-the-next-write.md)
 - [B1080: floods of administrative calls took a starved node with 1,024 replicas above its memory limit](B1080-administrative-floods-on-starved-nodes.md)
 - [R1081: `verify` took 15 s to report a full disk](R1081-verify-retries-on-a-full-disk.md)
 - [H1181: a later node stopped a cluster whose rollback every voter had confirmed](H1181-waiver-outlasts-its-witness.md)
