@@ -32,7 +32,11 @@ func hasRefusalMessage(err *apierror.Error, suffix string) bool {
 // refreshSchema returns a schema at least as new as any committed before the
 // call. cause is the error that the local schema gave.
 func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.Schema, error) {
-	ctx, cancel := context.WithTimeout(ctx, schemaRefreshTimeout)
+	return c.refreshSchemaWithin(ctx, schemaRefreshTimeout, cause)
+}
+
+func (c *Coordinator) refreshSchemaWithin(ctx context.Context, timeout time.Duration, cause error) (*record.Schema, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	state, err := c.cluster.Refresh(ctx)
 	if err != nil {
@@ -43,7 +47,8 @@ func (c *Coordinator) refreshSchema(ctx context.Context, cause error) (*record.S
 }
 
 // fetchAnnouncedSchema is refreshSchema, but also ends once the node has the newest schema of which it has heard.
-// While the metadata group is unavailable, discovery gets that schema from other nodes.
+// While the metadata group is unavailable, discovery gets that schema from other nodes. It starts only when the voters
+// have noticed the loss of their leader, so the wait has the retry timeout, which covers an election.
 func (c *Coordinator) fetchAnnouncedSchema(ctx context.Context, cause error) (*record.Schema, error) {
 	announced := c.router.GetNewestSchema()
 	isOutdated := func() bool { return c.cluster.GetState().Schema.Version < announced.Version }
@@ -55,7 +60,7 @@ func (c *Coordinator) fetchAnnouncedSchema(ctx context.Context, cause error) (*r
 		}
 		cancel()
 	}()
-	schema, err := c.refreshSchema(ctx, cause)
+	schema, err := c.refreshSchemaWithin(ctx, c.retryTimeout, cause)
 	if err != nil && !isOutdated() {
 		return c.cluster.GetState().Schema, nil
 	}

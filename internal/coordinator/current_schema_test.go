@@ -102,10 +102,11 @@ func TestAnnouncedSchemaMayComeFromAnotherNode(t *testing.T) {
 		_, err = service.Get(t.Context(), &lagboundv1.GetRequest{Id: "m0"})
 		requireCode(t, apierror.Unavailable, err)
 
+		const discoveryDelay = 2 * time.Second // The voters first have to notice the loss of their leader.
 		start := time.Now()
-		time.AfterFunc(schemaRefreshTimeout/2, func() { stale.local.Store(current) })
+		time.AfterFunc(discoveryDelay, func() { stale.local.Store(current) })
 		_, err = service.Get(t.Context(), &lagboundv1.GetRequest{Id: "m0"})
 		require.NoError(t, err)
-		require.Less(t, time.Since(start), schemaRefreshTimeout)
+		require.Less(t, time.Since(start), discoveryDelay+schemaRefreshTimeout/2)
 	})
 }

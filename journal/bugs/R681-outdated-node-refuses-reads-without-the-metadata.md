@@ -19,4 +19,11 @@ A request that waits for an announced schema now makes the node ask all metadata
 
 **Cost.** None while the schema is current. Otherwise each round calls every metadata voter once more.
 
-**What remains.** A request can still be `UNAVAILABLE` in the second for which a voter names a leader that has failed silently, or if none of the three members that a round asks has the schema.
+**A third cause.** A voter names a leader that has failed silently for one or two more seconds, and the three members that a round asks may lack the schema. A request caused only one round, and waited for only a second.
+With four nodes, the non-voter was paused and its peer port refused connections while an index was added. Then the leader and another voter were paused, and the non-voter resumed. Its first key read failed for the schema in 3 of 7 runs.
+
+The rounds now repeat while the node lacks the announced schema, and the request waits for the retry timeout of 3 s, as it does for a shard's election. None of 8 runs then had that failure. In 5 of them, and in 2 of the earlier 7, the read went on to fail because its shard had lost its majority too.
+Ignoring a named leader that does not answer was not adopted, because a slow leader would then let a schema spread that a rollback has undone.
+`TestDiscoveryOfAnAnnouncedSchemaIsRepeatedDuringOneRefresh` and `TestAnnouncedSchemaMayComeFromAnotherNode` fail without the two changes.
+
+If no reachable node has the schema, a request now fails after 3 s instead of one, and the rounds continue without requests.

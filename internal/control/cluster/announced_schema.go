@@ -60,5 +60,8 @@ func (m *Manager) runSchemaDiscoveryLoop() {
 			m.discoverer.DiscoverSomeMembers(m.lifetime)
 		}
 		concurrent.Sleep(m.lifetime, exchangeRetryInterval)
+		if m.lacksAnnouncedSchema() { // A voter may have named a failed leader, or the sample may have lacked the schema.
+			concurrent.Signal(m.schemaAwaited)
+		}
 	}
 }

@@ -48,6 +48,32 @@ func TestAnnouncedSchemaIsDiscoveredWithoutALeader(t *testing.T) {
 	})
 }
 
+func TestDiscoveryOfAnAnnouncedSchemaIsRepeatedDuringOneRefresh(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 4).initialize()
+		voters := c.nodes[0].GetState().Metadata
+		position := slices.IndexFunc(c.nodes, func(node *testNode) bool { return !voters.HasReplica(node.self.ID) })
+		stale, others := c.nodes[position], slices.Delete(slices.Clone(c.nodes), position, position+1)
+		others[1].crash()
+		others[2].crash()
+		time.Sleep(10 * time.Second)                                  // A leader resigns.
+		stale.lastLeaderContact.Store(new(time.Now().Add(time.Hour))) // This suspends the periodic discovery.
+		time.Sleep(10 * time.Second)
+		expected := others[0].GetState().Clone()
+		expected.Version += 10
+		expected.Schema.Version++
+		encoded, err := metadata.EncodeState(expected)
+		require.NoError(t, err)
+
+		stale.config.Transport.AnnounceSchema(getSchemaStamp(expected))
+		time.Sleep(RefreshTimeout / 3) // The first round finds nothing.
+		require.NoError(t, others[0].adoptState(encoded))
+		time.Sleep(RefreshTimeout / 2)
+		require.Equal(t, expected.Schema.Version, stale.GetState().Schema.Version)
+	})
+}
+
 func TestAnnouncedSchemaIsNotDiscoveredBesideALeader(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
