@@ -58,6 +58,6 @@ The throttle's own refusals do not extend it. Otherwise cheap queries could sust
 ## Left
 
 - Part of R840 remains: a lasting overload saturates the replicas again each time that the throttle ends. While it lasts, it limits the cheap queries of the large class too.
-- A plain query that is costly by its filter is in the class of the cheap ones. No overload of those was measured, nor one of facets on node processes.
+- A plain query that is costly by its filter is in the class of the cheap ones. An overload of those is [R1082](bugs/R1082-costly-filters-get-cheap-searches-refused.md). None of facets was measured on node processes.
 - Only the Go client sheds. With that of 75ba8be5, the starved nodes still served 73 a second.
 - A closed loop with `DisableRetries` that never pauses counts many local refusals while the client sheds.

@@ -18,8 +18,13 @@ The wrong guess was that each call held a copy of the metadata or of the reports
 **Fix.** The filter is copied in place. Each server admits as many administrative calls as an eighth of the request memory covers, which is 117 at 128 MiB, and refuses the others before it reads them.
 That covers every method that changes the cluster, the start and cancellation of jobs, and `Verify`. Such a flood therefore also leaves memory to the status and the health checks.
 
+Three nodes and the client shared five cores of a busy AMD EPYC VM with ten busy loops. Before the fix, `Verify` peaked at 128 and 121 MiB in two runs, of which one left connections without a response. `AddIndex` reached 124 MiB.
+After it, `Verify`, `AddIndex`, `SetText`, `SetExpiry` and `ClearExpiry` passed in one run, with 112 to 114 MiB. The runs before the fix had a heap profiler, and the two changes were measured only together.
+The first alone explains that the stacks took up to 3 MiB instead of 13 while the nodes were filled.
+
 **Tests.** `TestAddMarkersKeepsFiltersOffTheStack` and `TestWaitingAdministrativeCallsHoldAnEighthOfTheRequestMemory`.
 
 **Cost.** A burst of more administrative calls than that gets `OVERLOADED`, which the clients retry.
 
 **Limit.** The throttle is unchanged, so a node whose live memory exceeds the runtime's capacity for another reason still reads its input very slowly.
+Floods of puts and key reads [can still exceed the limit](B1083-connection-floods-on-starved-nodes.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Every failure was retried for five retry timeouts, which is the time that a replica needs to finish moving.
 
-**Fix.** Those two failures are retried for one retry timeout of 3 s, like a write.
+**Fix.** Those two failures are retried for one retry timeout of 3 s, like a write. The first then came after 3.0 s.
 
 **Test.** `TestVerifyReportsAFullDiskAfterTheRetryTimeout`.
 

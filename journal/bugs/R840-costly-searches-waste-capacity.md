@@ -9,3 +9,14 @@
 **Fix.** [Classes of queries, and shedding in the client](../query-classes.md). The fix of [R991](R991-cheap-large-queries-are-refused.md) gave up part of the gain.
 
 **Test.** `TestOverloadOfLargeSearchesWastesNoScanAndSparesTheOthers`, `TestRefusedLongScansShedOnlyTheirClass`, `TestQueriesOfAClassThatIsRefusedStayInTheClient` and `admission/shedder_test.go`.
+
+**What remains.** The overload saturates the replicas again whenever the throttle ends. `r840_costly_searches_get_cheap_ones_refused.py` shows that.
+It offers 1,500 exact searches and 100 cheap ones a second over HTTP, to three nodes of one core each on a busy AMD EPYC VM. Each row is the last 7 s of one run.
+
+| the throttle lasts | exact searches served | cheap ones refused, of 700 |
+|---|---|---|
+| 5 s | 1,322 | 9 |
+| 60 s, which is the whole run | 1,725 | 0 |
+
+The longer throttle was not adopted. It only makes the fault rarer, and one refusal would bring back [R991](R991-cheap-large-queries-are-refused.md) for a minute.
+A fix needs the cost of a query, which the replicas do not report.

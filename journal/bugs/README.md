@@ -790,3 +790,5 @@
 - [B1080: floods of administrative calls took a starved node with 1,024 replicas above its memory limit](B1080-administrative-floods-on-starved-nodes.md)
 - [R1081: `verify` took 15 s to report a full disk](R1081-verify-retries-on-a-full-disk.md)
 - [H1181: a later node stopped a cluster whose rollback every voter had confirmed](H1181-waiver-outlasts-its-witness.md)
+- [R1082: an overload of costly filters gets cheap searches refused (open)](R1082-costly-filters-get-cheap-searches-refused.md)
+- [B1083: floods of puts and key reads can take a starved node with 1,024 replicas above its memory limit (open)](B1083-connection-floods-on-starved-nodes.md)

@@ -20,6 +20,7 @@ class Stream:
     batch_size: int = 1
     allow_partial: bool = False
     uses_http: bool = False  # The request is sent once, instead of through the Go client.
+    search_options: JSON = field(default_factory=dict)  # Further keys of a search with uses_http.
 
 
 @dataclass

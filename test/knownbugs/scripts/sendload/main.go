@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -33,12 +34,13 @@ type loadConfig struct {
 
 // stream is Stream of load.py, which describes the fields.
 type stream struct {
-	Kind         string   `json:"kind"`
-	Rate         int      `json:"rate"`
-	IDs          []string `json:"ids"`
-	BatchSize    int      `json:"batch_size"`
-	AllowPartial bool     `json:"allow_partial"`
-	UsesHTTP     bool     `json:"uses_http"`
+	Kind          string         `json:"kind"`
+	Rate          int            `json:"rate"`
+	IDs           []string       `json:"ids"`
+	BatchSize     int            `json:"batch_size"`
+	AllowPartial  bool           `json:"allow_partial"`
+	UsesHTTP      bool           `json:"uses_http"`
+	SearchOptions map[string]any `json:"search_options"`
 }
 
 type sample struct {
@@ -101,7 +103,9 @@ func (s *sender) sendHTTP(ctx context.Context, stream stream) (err error) {
 	case "get":
 		method, path = http.MethodGet, "/v1/records/"+stream.selectID()
 	case "search":
-		body, err = json.Marshal(map[string]any{"embedding": generateEmbedding(), "allow_partial": stream.AllowPartial})
+		search := map[string]any{"embedding": generateEmbedding(), "allow_partial": stream.AllowPartial}
+		maps.Copy(search, stream.SearchOptions)
+		body, err = json.Marshal(search)
 	case "put":
 		operations := make([]map[string]any, stream.BatchSize)
 		for i := range operations {
