@@ -8,4 +8,7 @@
 
 **Fix.** A node that is marked as too slow belongs to the layout.
 
-**Test.** `TestSlowNodeTakesTheReplicasThatWouldGiveAZoneAMajority`. The tester's script passed once on node processes.
+That fixed only the decommission, as a second model developer found while [reviewing its test](../review-of-tests-for-0.7.0.md). After the successor's loss, the blocked repair cleared the mark,
+so the node was an idle spare again, and the repair gave another zone a majority. A former spare that is readmitted now joins the copyset of the blocked shard.
+
+**Test.** `TestFormerSpareThatIsTooSlowReplacesItsSuccessor` fails without either change. With the first alone, the tester's script failed on node processes if it killed the successor. With both, each form of the script passes.

@@ -67,12 +67,20 @@ func (c *Cluster) canReplaceSlowNode(source NodeID, isImpaired map[NodeID]bool) 
 
 // readmitSlowNodes clears IsTooSlow if a repair or a drain is blocked, because a replica that lags is better than none.
 func (p *planner) readmitSlowNodes(blocked []*Shard) {
-	if slices.ContainsFunc(blocked, func(shard *Shard) bool {
+	index := slices.IndexFunc(blocked, func(shard *Shard) bool {
 		source := p.nodesByID[p.findLostNode(shard)]
 		return source == nil || !source.IsTooSlow
-	}) {
-		p.clearTooSlow()
+	})
+	if index < 0 {
+		return
 	}
+	for i := range p.Nodes {
+		// A former spare would otherwise be idle, and the lost node may have no copyset left to pass on.
+		if node := &p.Nodes[i]; node.IsTooSlow && node.IsSpare && node.Copyset == 0 && p.isInLayout(node) {
+			node.Copyset = blocked[index].Copyset
+		}
+	}
+	p.clearTooSlow()
 }
 
 // readmitSlowNodesForZones clears IsTooSlow before a drain would give a zone a majority, or wait for a zone.

@@ -156,3 +156,23 @@ func TestSlowNodeTakesTheReplicasThatWouldGiveAZoneAMajority(t *testing.T) {
 		require.Equal(t, isNeeded, !slow.IsTooSlow, "%d nodes", nodeCount)
 	}
 }
+
+// H1104: only a node that has passed its copyset on to a successor resembles an idle spare.
+func TestFormerSpareThatIsTooSlowReplacesItsSuccessor(t *testing.T) {
+	for _, isDecommission := range []bool{false, true} {
+		s := newSimulation(t, 1, threeZones, 3, 3).initialize(3, 1000)
+		s.addNodes(2, threeZones) // The first is in the zone of the slow node.
+		s.Nodes[3].IsSpare = true
+		s.converge()
+		slow, successor := s.stopIndexing(0), &s.Nodes[3]
+		s.converge()
+		require.Zero(t, slow.Copyset)
+		require.Empty(t, s.listShardsOn(slow.ID))
+		slow.IsSpare, slow.CannotCatchUp, s.nonServingNode = true, false, 0
+		if successor.Decommissioning = isDecommission; !isDecommission {
+			successor.Downtime = time.Hour
+		}
+		s.converge()
+		require.Len(t, s.listShardsOn(slow.ID), len(s.Shards), "isDecommission %t", isDecommission)
+	}
+}
