@@ -231,6 +231,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Model review of the tests changed with quorum reads, turns by load and hedges](review-of-speed-tests.md)
 - [Model review of the tests changed after the work on speed](review-of-tests-after-the-speed-work.md)
 - [The weakened tests U70 to U85, and U92](weakened-tests.md)
+- [Model review of the tests changed before release 0.7.0](review-of-tests-for-0.7.0.md)
 - [Model test of the new writes, embeddings, text and boosts](review-catalog-and-text.md)
 - [Model test of zone faults, late attempts and planted bugs](review-zones-and-retries.md)
 - [Model test of shared blobs, shipped indexes, forwarding and 4-bit codes](review-blobs-shipping-and-codes.md)

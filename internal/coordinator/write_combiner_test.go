@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -94,6 +95,22 @@ func TestPacedDeletesHaveTheirOwnQueue(t *testing.T) {
 		require.NotSame(t, joinQueue(8, 0), joinQueue(7, 0))
 		require.Same(t, joinQueue(7, 0), joinQueue(1, 0))
 		require.Same(t, joinQueue(8, 1), joinQueue(0, 1))
+	})
+}
+
+// W1124
+func TestWritesWithDifferentTimeoutsHaveTheirOwnQueues(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3)
+		joinQueue := func(timeout time.Duration) *writeQueue {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			d := dispatcher{combiner: &f.writeCombiner, self: f.self, parts: make([]writePart, 1)}
+			return d.joinQueue(ctx, []shardBatch{{shard: &f.router.GetTable().Shards[1], operations: []*operation{{}}}})
+		}
+		require.Same(t, joinQueue(time.Second), joinQueue(time.Second))
+		require.NotSame(t, joinQueue(time.Second), joinQueue(1100*time.Millisecond))
 	})
 }
 

@@ -23,11 +23,19 @@ func resumeRolledBackNodes(t *testing.T, trustsDisk bool) (c, resumed *testClust
 	}
 	rebootNodes(t, resumed.nodes...)
 	if !trustsDisk {
-		requireSuccess(t, "resume", "--without", "n3", "--endpoints", resumed.nodes[0].GRPCAddress)
+		c.resumeWithoutThirdNode()
 	}
 	waitUntilNodesAreReady(t, resumed.nodes...)
 	resumed.putRecords("resumed", 10)
 	return c, resumed, later
+}
+
+// resumeWithoutThirdNode first waits until n1 and n2 reach each other, because resume omits an unreachable node.
+func (c *testCluster) resumeWithoutThirdNode() {
+	for _, process := range c.nodes[:2] {
+		c.waitUntilNotReady(process, "lagbound resume --without n3`")
+	}
+	requireSuccess(c.t, "resume", "--without", "n3", "--endpoints", c.nodes[0].GRPCAddress)
 }
 
 // waitForStopByWitness returns a node of c that witness has stopped, and the names in the resume command that it advises.
@@ -92,7 +100,7 @@ func TestRollbackOfTheClusterEndsAnEarlierWaiver(t *testing.T) {
 	}
 	restore()
 	rebootNodes(t, c.nodes[:2]...)
-	requireSuccess(t, "resume", "--without", "n3", "--endpoints", c.nodes[0].GRPCAddress)
+	c.resumeWithoutThirdNode()
 	waitUntilNodesAreReady(t, c.nodes[:2]...)
 	killNodes(c.nodes...)
 	restore()
@@ -114,14 +122,15 @@ func TestWaiverEndsOnceTheWaivedVoterHasConfirmedTheRollback(t *testing.T) {
 		replaceDirectory(t, process.DataDirectory, copied.nodes[i].DataDirectory)
 	}
 	rebootNodes(t, c.nodes[:2]...)
-	requireSuccess(t, "resume", "--without", "n3", "--endpoints", c.nodes[0].GRPCAddress)
+	c.resumeWithoutThirdNode()
 	waitUntilNodesAreReady(t, c.nodes[:2]...)
 	rebootNodes(t, c.nodes[2])
 	waitUntilNodesAreReady(t, c.nodes...)
-	// These keep their waivers, and become ready only after their handshakes with n3.
+	// These keep their waivers. They would become ready without their handshakes with n3 if it stalled.
 	killNodes(c.nodes[:2]...)
 	startNodes(t, c.nodes[:2]...)
 	waitUntilNodesAreReady(t, c.nodes...)
+	c.connectTo(c.nodes...).requireHealthy(10)
 
 	startNodes(t, later)
 	c.waitUntilNotReady(later, "rolled back without node n4")

@@ -1,6 +1,7 @@
 package schemachange
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,16 @@ import (
 	"github.com/lagbound/lagbound/internal/control/cluster/metadata"
 	"github.com/lagbound/lagbound/internal/index/textindex/textschema"
 )
+
+// fakeCluster applies each update to state.
+type fakeCluster struct {
+	Cluster
+	state *metadata.State
+}
+
+func (c fakeCluster) Update(_ context.Context, change func(*metadata.State) error) (*metadata.State, error) {
+	return c.state, change(c.state)
+}
 
 func TestRepeatedAddIsCountedBeforeTheFinalization(t *testing.T) {
 	state := &metadata.State{ClusterVersion: version.Previous, Schema: &record.Schema{Dropped: record.NewFieldSet(1)}}
@@ -30,11 +41,9 @@ func TestReplacementInheritsTheGuardOfTheOneThatItSupersedes(t *testing.T) {
 		if planTextUpgrade(state); !isGuarded {
 			state.GuardedTextIndex = 0
 		}
-		previous := *schema
-		schema.Dropped = record.NewFieldSet(1)
-		schema.OmitDroppedTextFields()
-		require.NotEqual(t, previous.Text.NextIndex.ID, schema.Text.NextIndex.ID)
-		inheritTextGuard(state, &previous)
+		supersededID := schema.Text.NextIndex.ID
+		require.NoError(t, (&Manager{cluster: fakeCluster{state: state}}).DropIndex(t.Context(), "title"))
+		require.NotEqual(t, supersededID, schema.Text.NextIndex.ID)
 		require.Equal(t, isGuarded, state.GuardedTextIndex == schema.Text.NextIndex.ID)
 	}
 }
