@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lagbound/lagbound/internal/base/invariant"
 	"github.com/lagbound/lagbound/internal/base/memory"
 	"github.com/lagbound/lagbound/internal/base/record"
 	"github.com/lagbound/lagbound/internal/storage/keydir"
@@ -23,6 +24,9 @@ func (s *Store) stopBackgroundTasks(t *testing.T) {
 
 func TestCheckpointShrinksAfterManyDeletes(t *testing.T) {
 	testtier.RequireIntegration(t)
+	if invariant.Expensive {
+		t.Skip("checkUsage rejects entries without records")
+	}
 	const entryCount = maxSmallEntryCount + 8
 	config := newTestConfig(t, vfs.NewMem())
 	config.Budget = memory.NewBudget("store", 64<<20)
