@@ -792,3 +792,5 @@
 - [H1181: a later node stopped a cluster whose rollback every voter had confirmed](H1181-waiver-outlasts-its-witness.md)
 - [R1082: an overload of costly filters gets cheap searches refused (open)](R1082-costly-filters-get-cheap-searches-refused.md)
 - [B1083: floods of puts and key reads can take a starved node with 1,024 replicas above its memory limit (open)](B1083-connection-floods-on-starved-nodes.md)
+- [R1182: a leader on a disk that root has filled refuses large batches with a delete (open)](R1182-one-full-leader-refuses-mixed-batches.md)
+- [H1183: a restart of the process renews a waiver that had ended (open)](H1183-restart-renews-an-ended-waiver.md)
