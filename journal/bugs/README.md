@@ -740,7 +740,7 @@
 - [W923: checking a value in the console changed how the words of `$text` or of a hybrid search matched](W923-console-click-changes-the-text-match.md)
 - [H968: after a power loss, one absent metadata voter made every node unready](H968-absent-metadata-voter-makes-all-nodes-unready.md)
 - [H979: a node did not start on a disk that an unfinished compaction had filled](H979-unfinished-compaction-blocks-the-start.md)
-- [R840: an overload of costly searches lowered the served rate, and got cheap ones refused](R840-costly-searches-waste-capacity.md)
+- [R840: an overload of costly searches lowered the served rate, and got cheap ones refused (partly open)](R840-costly-searches-waste-capacity.md)
 - [R889: a burst of writes gets reads refused (reduced, still open)](R889-write-burst-gets-reads-refused.md)
 - [H980: a purge with a large filter deadlocked all shards on a disk that root had filled](H980-purge-deadlocks-on-root-filled-disk.md)
 - [W1101, W1102 and W1103: lost nodes formed a majority again after a reboot](W1101-lost-nodes-form-a-majority-again.md)
