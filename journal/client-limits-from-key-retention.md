@@ -1,6 +1,6 @@
 # Two limits of the clients that follow from the retention of keys
 
-Both are known issues without a test. They were examined by reading, and nothing was changed.
+Both are known issues. These options were examined by reading. [R1005](bugs/R1005-go-client-sends-first-write-twice.md) and [R1006](bugs/R1006-python-write-with-a-key-ends-after-five-minutes.md) have the prototypes that followed.
 
 ## The Go client sends a first write twice despite `DisableRetries`
 

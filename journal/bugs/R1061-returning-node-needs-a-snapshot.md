@@ -10,4 +10,4 @@
 
 **Test.** `r1061_returning_node_needs_a_snapshot.py`.
 
-**Also seen.** With an idempotency key on each batch, the same writes slowed from 40 to about 300 ms a batch after some 260,000 saved results. A profile showed reads of Pebble's filter blocks, as in R16.
+**Also seen.** With an idempotency key on each batch, the same writes slowed from 40 to about 300 ms a batch after some 260,000 saved results. That is [R16](R16-saved-results-slow-single-writes.md).

@@ -33,6 +33,24 @@ The script, at 128 MiB for 160 s, in the order of the runs:
 
 The machine's other load varied widely. In the second run, `readFilterBlock` took 1% of the CPU. The 13 minutes at 512 MiB were not rerun.
 
+**Batches over many shards.** A batch saves one result in each shard that it writes, so one put for each of 256 shards costs as many lookups as 256 single writes.
+A developer saw such batches slow from 40 to 300 ms after 260,000 results, on three 128 MiB nodes with one down.
+The step comes when a compaction first writes a table of about 8.1 MiB. Pebble divides the 1.1 MiB of cache into four parts, and never caches a block that exceeds its part, as that table's filter does.
+In a repeat, a lookup read under 1 KiB before that step and 270 KiB after it. The node's CPU time for a batch went from 32 to 60 ms, and reached 180 ms at 970,000 results, when a lookup read 800 KiB.
+
+The stopped node is not needed, and 0.6.0 has the same step. These are the CPU time of a batch and the bytes that a lookup read, on one node. Each row is one run on three shared cores of a busy AMD EPYC.
+
+| build | 150,000 results | 300,000 | 540,000 | 920,000 | tables at the end |
+|---|---|---|---|---|---|
+| 0.6.0 | 269 ms, 1 KiB | 312 ms, 714 KiB | not reached | not reached | 5 |
+| unchanged | 26 ms, 0.5 KiB | 24 ms, 4 KiB | 41 ms, 243 KiB | 50 ms, 334 KiB | 7 |
+| no last-level filters once the tables exceed 8 times the cache | 20 ms, 0.4 KiB | 30 ms, 5 KiB | 29 ms, 6 KiB | 38 ms, 6 KiB | 8 |
+| tables of at most twice the cache | 19 ms, 0.5 KiB | 28 ms, 0.7 KiB | 27 ms, 0.9 KiB | 32 ms, 4 KiB | 16 |
+
+Why 0.6.0 is slow from its first batches was not examined. With 16 shards, the same batches saved a sixteenth of the results, and all builds took 3 to 4 ms for each of 4,000.
+Both prototypes remove the step, and neither was kept. The first is the option that was twice as slow with a cold page cache, and the second is the one that caused R129. Neither cost was measured again.
+Smaller tables with a share for them in `DescriptorPlan` are the next thing to build.
+
 **Why it is open.** The filters still outgrow the cache, and then a write reads one or more in each generation.
 8,000 writes a second keep over 10 MB of filters, and a 512 MiB node has 2.2 MiB of cache. A full fix needs memory that records have now,
 or a new format whose filters are read by page. The loss of speed has not been shown to break the lag bound or a catch-up.

@@ -30,3 +30,16 @@ These designs remain for an index that fits. None was built.
 | In place, as for a dropped field | Until a row is converted, it misses queries that both analyzers answer, such as an Arabic word typed with its vowel marks. Avoiding that takes a third analyzer with the terms of both, two switches in the metadata, and the state of the conversion in checkpoints. |
 
 The last is the one to try. Without word terms it needs almost no memory, and would fix everything but prefixes and suggestions.
+
+**A third attempt** changed only the queries against an old index. A number followed by the spelling of a symbol, such as `25cm`, also matched the bare number, which is all that 0.6.0 stored for `25㎝`.
+Each word also matched its term under version 2. The script then passed. A wider check ran 10 queries on 10 short titles in the script's full node: units, Arabic vowel marks and the tatweel, a stress mark, a list of sizes and enclosed letters.
+
+| index and queries | missed, of 11 expected matches | false matches |
+|---|---|---|
+| version 2 | 0 | 0 |
+| version 1, unchanged | 9 | 2 |
+| version 1, prototype | 6 | 9 |
+
+It was not kept. The old index has lost the unit, so `25cm` and `25ml` both matched `25㎏` and `25 pencils`. Only the records could tell them apart, and counts and facets read none.
+The second rule is harmless, but closed one miss, a query with vowel marks for a title without them. The index has no term for enclosed letters, and the other misses need a search of its dictionary for every spelling of a word.
+Dropping the old index only while other replicas answer was not built: it is the first design above, and with a language the new index does not fit.
