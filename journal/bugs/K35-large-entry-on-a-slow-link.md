@@ -54,4 +54,19 @@ A limit also stops the combining of calls, so a node that restarted in an overlo
 **Third fix.** A model tester suspected that a shard which keeps answering `UNAVAILABLE` fills every call that has room for one shard. It did, so the leader's other shards waited for its retry timeout.
 They are now sent before its retry (`TestUnavailableShardDelaysNoOtherInALimitedCall`).
 
+**Attempt at a slow start.** The limit began at 32 KiB, and no longer doubled with time. It doubled after a shortened call that took at most 100 ms more than the node's fastest call,
+so that slow commits alone did not keep it low. Requests below the limit were still combined. Three nodes shared three cores of an AMD EPYC with other work, for three runs of each build.
+
+| batch of 900 KB | unchanged | slow start |
+|---|---|---|
+| The node's first, at 2 Mbit/s (the script): new terms | 3, 2, 2 | 1, 1, 1 |
+| The first, with a round trip of 50 ms and no rate limit: ms | 112, 100, 108 | 316, 305, 311 |
+| The third of those: ms | 139, 104, 86 | 109, 94, 107 |
+| A fourth, after the links fell to 2 Mbit/s: new terms | 3, 3, 1 | 3, 3, 2 |
+
+The logs of one more run showed that the remaining term was a handover: the leader's probes waited behind the entries, and it judged its network slow.
+
+The change was not kept. The script still fails, and each node's first large batch takes three times as long on healthy links. A link that becomes slow later causes as many elections as before, because the limit has grown by then.
+A complete fix must let heartbeats pass an entry, which changes the stream's format. It must also keep a leader from staying in office when only its heartbeats arrive.
+
 `k35_large_batch_on_slow_links_causes_elections.py` shows the elections that remain.

@@ -7,7 +7,17 @@ A `bounded` query without an order took 28 ms even then.
 
 **Cause.** Such a query needs the fate of the entries in flight. Without the leader, the followers commit only what all four have stored.
 
-**Why it is open.** No code was tried, because each alternative changes the safety argument of every read, and has a cost of its own.
+**Attempt.** Any three followers committed an entry, except in a joint configuration. A read with the leader's bound then used the second lowest bound of the followers, instead of the lowest.
+The seeded models in `quorum_model_test.go` passed their 40 seeds. Five nodes shared three cores of an AMD EPYC with other work, for three runs of each build.
+
+| fault | unchanged | attempt |
+|---|---|---|
+| A paused leader, and a follower down (the script): median query in ms | 273, 273, 273 | 25, 25, 25 |
+| One follower's disk is full, and two others stop during a write: `strong` queries that succeed in 3 s | 12 of 12 | **0 of 12** |
+
+In the second case one follower has an entry that cannot commit. A reader cannot rule out that the two silent followers have committed it with that one, so it waits for the entry.
+
+**Why it is open.** The attempt passes the script, but was not kept: it exchanges a wait that an election ends for an outage that only a repair ends. The other alternative was not built.
 
 | alternative | cost |
 |---|---|
