@@ -794,3 +794,4 @@
 - [B1083: floods of puts and key reads can take a starved node with 1,024 replicas above its memory limit (open)](B1083-connection-floods-on-starved-nodes.md)
 - [R1182: a leader on a disk that root has filled refuses large batches with a delete (open)](R1182-one-full-leader-refuses-mixed-batches.md)
 - [H1183: a restart of the process renews a waiver that had ended (open)](H1183-restart-renews-an-ended-waiver.md)
+- [H1220: a leader under a processor quota kept its leaderships for 13 s](H1220-quota-stalls-between-ticks.md)

@@ -10,25 +10,35 @@ import (
 
 // runTicker wakes an idle host once per heartbeat, for all ticks of that interval.
 func (h *Host) runTicker(ctx context.Context) {
-	for wokeAt := h.readClock(); ; {
+	for {
 		tickCount := int64(1)
 		if h.isIdle.Load() && h.tick.Load()%replica.HeartbeatTicks == 0 {
 			tickCount = replica.HeartbeatTicks
 		}
-		period := time.Duration(tickCount) * h.config.TickInterval
-		delay := concurrent.GetTickDelay(period)
-		dueAt := min(h.readClock()+delay, wokeAt+2*period) // A stall may also strike during a tick.
-		if !concurrent.Sleep(ctx, delay) {
+		if !h.waitForTicks(ctx, tickCount) {
 			return
 		}
-		wokeAt = h.readClock()
-		h.slowness.scheduling.AddTick(max(wokeAt-dueAt, 0), period)
 		for range tickCount {
 			h.advanceTick()
 		}
 		h.startRound()
 		h.log.FlushStamps()
 	}
+}
+
+// waitForTicks samples the wait for a processor meanwhile. It reports false if ctx has ended.
+func (h *Host) waitForTicks(ctx context.Context, tickCount int64) bool {
+	period := time.Duration(tickCount) * h.config.TickInterval
+	delay := concurrent.GetTickDelay(period)
+	now := h.readClock()
+	for tickAt := now + delay; now < tickAt; {
+		if !concurrent.Sleep(ctx, h.slowness.scheduling.ScheduleWakeUp(now, tickAt, period, tickCount > 1)-now) {
+			return false
+		}
+		now = h.readClock()
+		h.slowness.scheduling.AddWakeUp(now)
+	}
+	return true
 }
 
 func (h *Host) advanceTick() {

@@ -1,6 +1,10 @@
 package slowness
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
 // Meter measures operations that finish in the order in which they begin.
 type Meter struct {
@@ -28,12 +32,37 @@ func (m *Meter) Finish(start, now time.Duration) {
 	m.progressAt = now
 }
 
+// samplePeriodRatio is the period of the samples of Lateness, in ticks. It is irrational, so the samples meet every
+// phase of a periodic stall. A processor quota has a period of two ticks, which would meet the same two phases forever.
+const samplePeriodRatio = 2 / math.Phi
+
 // Lateness measures the mean wait for a processor from a periodic timer. The timer misses its ticks
 // during a stall, so a late one also counts for those.
 type Lateness struct {
 	// integral is that of the wait over coveredTime, in seconds squared.
 	integral    float64
 	coveredTime time.Duration
+	// dueAt and period describe the next sample. wokeAt is zero before the first AddWakeUp.
+	dueAt, period, wokeAt time.Duration
+}
+
+// ScheduleWakeUp returns the earlier of the next sample's time and tickAt, when the caller's tick of tickPeriod is due.
+// If isIdle, the tick is the sample, which saves a wake-up.
+func (l *Lateness) ScheduleWakeUp(now, tickAt, tickPeriod time.Duration, isIdle bool) time.Duration {
+	sampleAt := tickAt
+	if l.period = tickPeriod; !isIdle {
+		l.period = time.Duration(samplePeriodRatio * float64(tickPeriod))
+		sampleAt = now.Truncate(l.period) + l.period
+	}
+	l.dueAt = min(sampleAt, cmp.Or(l.wokeAt, now)+2*tickPeriod) // A stall may also strike during a tick.
+	return min(sampleAt, tickAt)
+}
+
+// AddWakeUp ends the sleep that followed ScheduleWakeUp.
+func (l *Lateness) AddWakeUp(now time.Duration) {
+	if l.wokeAt = now; now >= l.dueAt {
+		l.AddTick(now-l.dueAt, l.period)
+	}
 }
 
 // AddTick takes the lateness of a timer that is due once per period.
@@ -46,7 +75,7 @@ func (l *Lateness) AddTick(lateness, period time.Duration) {
 // Collect returns the mean wait since the last Collect.
 func (l *Lateness) Collect() time.Duration {
 	mean := time.Duration(l.integral / max(l.coveredTime, 1).Seconds() * float64(time.Second))
-	*l = Lateness{}
+	l.integral, l.coveredTime = 0, 0
 	return mean
 }
 

@@ -14,6 +14,7 @@ import (
 const (
 	tickInterval = interval / 4
 	millisecond  = time.Millisecond
+	timeStep     = 5 * millisecond
 )
 
 // stallPattern returns the lengths of a machine's next period of running, and of the stall after it.
@@ -36,7 +37,8 @@ type stallingMachine struct {
 	lateness             Lateness
 	stalls               stallPattern
 	stallStart, stallEnd time.Duration
-	dueAt, probedAt      time.Duration
+	dueAt, tickAt        time.Duration
+	probedAt             time.Duration
 }
 
 type stallingCluster struct {
@@ -49,14 +51,15 @@ type stallingCluster struct {
 func newStallingCluster() *stallingCluster {
 	c := &stallingCluster{now: time.Hour, load: 1e6}
 	for i := range c.machines {
-		c.machines[i] = stallingMachine{detector: NewDetector(interval), dueAt: c.now, probedAt: c.now}
+		c.machines[i] = stallingMachine{detector: NewDetector(interval), dueAt: c.now, tickAt: c.now, probedAt: c.now}
+		c.machines[i].lateness.ScheduleWakeUp(c.now, c.now, tickInterval, false)
 	}
 	c.runFor(2 * time.Second)
 	return c
 }
 
 func (c *stallingCluster) runFor(duration time.Duration) {
-	for end := c.now + duration; c.now < end; c.now += 5 * millisecond {
+	for end := c.now + duration; c.now < end; c.now += timeStep {
 		for i := range c.machines {
 			m := &c.machines[i]
 			for m.stalls != nil && m.stallEnd <= c.now {
@@ -65,16 +68,29 @@ func (c *stallingCluster) runFor(duration time.Duration) {
 				m.stallEnd = m.stallStart + stalled
 			}
 			if c.now >= m.dueAt && (c.now < m.stallStart || c.now >= m.stallEnd) {
-				c.tickMachine(i)
+				c.wakeMachine(i)
 			}
 		}
 	}
 }
 
+func (c *stallingCluster) wakeMachine(index int) {
+	m := &c.machines[index]
+	// The timer of a running machine is punctual, although runFor advances in steps.
+	wokeAt := c.now
+	if c.now-m.dueAt < timeStep {
+		wokeAt = m.dueAt
+	}
+	m.lateness.AddWakeUp(wokeAt)
+	if wokeAt >= m.tickAt {
+		m.tickAt = wokeAt.Truncate(tickInterval) + tickInterval
+		c.tickMachine(index)
+	}
+	m.dueAt = m.lateness.ScheduleWakeUp(wokeAt, m.tickAt, tickInterval, false)
+}
+
 func (c *stallingCluster) tickMachine(index int) {
 	m := &c.machines[index]
-	m.lateness.AddTick(c.now-m.dueAt, tickInterval)
-	m.dueAt = c.now.Truncate(tickInterval) + tickInterval
 	if c.now-m.probedAt < interval {
 		return
 	}
@@ -128,6 +144,31 @@ func TestNodeThatStallsInBurstsIsSlowUntilTheyEnd(t *testing.T) {
 			require.Empty(t, c.listFasterNodes(0))
 		})
 	}
+}
+
+// H1220
+func TestThrottledNodeIsSlowAtEveryPhaseOfItsQuota(t *testing.T) {
+	const quotaPeriod = 100 * millisecond
+	for _, stalled := range []time.Duration{75 * millisecond, 80 * millisecond, 90 * millisecond} {
+		for phase := time.Duration(0); phase < quotaPeriod; phase += timeStep {
+			c := newStallingCluster()
+			m := &c.machines[0]
+			m.stallStart, m.stallEnd = c.now+phase, c.now+phase+stalled
+			m.stalls = newFixedStalls(stalled, quotaPeriod-stalled)
+			c.runFor(3 * time.Second)
+			require.Equal(t, Processor, c.getCause(0), "stalls of %s at phase %s", stalled, phase)
+		}
+	}
+}
+
+func TestIdleNodeWakesOnlyForItsTicks(t *testing.T) {
+	var lateness Lateness
+	const period = 2 * tickInterval
+	for now := time.Hour; now < time.Hour+time.Second; now += period {
+		require.Equal(t, now+period, lateness.ScheduleWakeUp(now+millisecond, now+period, period, true))
+		lateness.AddWakeUp(now + period + millisecond)
+	}
+	require.InDelta(t, millisecond, lateness.Collect(), 1000)
 }
 
 func TestSingleStallMakesNoNodeSlow(t *testing.T) {
