@@ -44,10 +44,24 @@ func (n *node) loadWaiver() {
 func (n *node) addWaiver(witnesses []transport.NodeID) {
 	n.proof.mutex.Lock()
 	defer n.proof.mutex.Unlock()
-	waived := append([]transport.NodeID{}, witnesses...)
 	if earlier := n.proof.waived.Load(); earlier != nil {
-		waived = slices.Compact(slices.Sorted(slices.Values(append(waived, *earlier...))))
+		witnesses = slices.Concat(witnesses, *earlier)
 	}
+	n.storeWaiverLocked(slices.Compact(slices.Sorted(slices.Values(witnesses))))
+}
+
+// endWaiverOf is host.Config.OnConfirmation.
+func (n *node) endWaiverOf(witness transport.NodeID) {
+	n.proof.mutex.Lock()
+	defer n.proof.mutex.Unlock()
+	if waived := n.proof.waived.Load(); waived != nil && slices.Contains(*waived, witness) {
+		n.storeWaiverLocked(slices.Clone(*waived))
+	}
+}
+
+// storeWaiverLocked stores those of waived that have not yet found this node's log current.
+func (n *node) storeWaiverLocked(waived []transport.NodeID) {
+	waived = slices.DeleteFunc(waived, n.host.IsConfirmedBy)
 	n.proof.waived.Store(&waived)
 	content, _ := json.Marshal(waived) // Integers cause no error.
 	n.writeWaiverNote(content)
@@ -59,19 +73,13 @@ func (n *node) writeWaiverNote(content []byte) {
 	}
 }
 
-// dependsOnWaiver reports whether some waived witness has not yet found this node's log current.
-func (n *node) dependsOnWaiver() bool {
-	waived := n.proof.waived.Load()
-	return waived != nil && slices.ContainsFunc(*waived, func(id transport.NodeID) bool { return !n.host.IsConfirmedBy(id) })
-}
-
 // handleLaterWitness is host.Config.OnLaterWitness. A node that all its witnesses have confirmed ignores
 // the witness, because the whole cluster was then rolled back. Nothing shows that while a waived one is absent.
 func (n *node) handleLaterWitness(id transport.NodeID, address string) (hasStopped bool) {
 	n.proof.mutex.Lock()
 	defer n.proof.mutex.Unlock()
 	proof := n.proof.get()
-	if !n.dependsOnWaiver() {
+	if waived := n.proof.waived.Load(); waived == nil || len(*waived) == 0 {
 		return len(proof.LaterWitnesses) > 0
 	}
 	if witness := (laterWitness{id, address}); !slices.Contains(proof.LaterWitnesses, witness) {

@@ -6,7 +6,7 @@
 
 **Cause.** A waiver lasted until the next reboot, also after the waived voter had found the log current.
 
-**Fix.** The note in `--run-dir` lists the waived voters. A later witness stops the node only while one of them has not passed a handshake with this process.
+**Fix.** The note in `--run-dir` lists the waived voters. A later witness stops the node only while one of them has not passed a handshake.
 
 **Test.** `TestWaiverEndsOnceTheWaivedVoterHasConfirmedTheRollback`. Both forms of the tester's script passed once.
 

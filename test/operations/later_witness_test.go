@@ -131,8 +131,14 @@ func TestWaiverEndsOnceTheWaivedVoterHasConfirmedTheRollback(t *testing.T) {
 	startNodes(t, c.nodes[:2]...)
 	waitUntilNodesAreReady(t, c.nodes...)
 	c.connectTo(c.nodes...).requireHealthy(10)
+	// H1183: a restart without n3 does not renew them.
+	killNodes(c.nodes...)
+	startNodes(t, c.nodes[:2]...)
+	waitUntilNodesAreReady(t, c.nodes[:2]...)
 
 	startNodes(t, later)
 	c.waitUntilNotReady(later, "rolled back without node n4")
+	startNodes(t, c.nodes[2])
+	waitUntilNodesAreReady(t, c.nodes...)
 	c.connectTo(c.nodes...).requireHealthy(10)
 }

@@ -55,6 +55,8 @@ type Config struct {
 	// OnLaterWitness, which may be nil, is called for such a node, and for a caller of CompareStamp whose
 	// stamp the log lacks. It reports whether this node has stopped serving because of such a witness.
 	OnLaterWitness func(witness transport.NodeID, address string) (hasStopped bool)
+	// OnConfirmation, which may be nil, is called once IsConfirmedBy is true for a node.
+	OnConfirmation func(transport.NodeID)
 	// Older entries stay for a member until it has been silent for MaxAbsence, or until
 	// IsLogTooLarge, which may be nil, returns true for the size of the log.
 	MaxAbsence    time.Duration

@@ -114,7 +114,14 @@ func (h *Host) checkHandshake(node transport.NodeID, reply handshake) error {
 		return err
 	}
 	h.confirmation.updateWitness(node, func(w *witnessState) { w.handshake = reply })
-	if !h.IsConfirmedBy(node) && h.startup.addConfirmation(node) {
+	if h.IsConfirmedBy(node) {
+		return nil
+	}
+	isLast := h.startup.addConfirmation(node)
+	if h.config.OnConfirmation != nil {
+		h.config.OnConfirmation(node)
+	}
+	if isLast {
 		h.completeStartupCheck()
 	}
 	return nil
