@@ -201,6 +201,7 @@ Its figures are from the time of that decision. [Performance](../docs/reference/
 - [Deterministic simulation](simulation.md)
 - [Tests that failed under CPU starvation](flaky-tests.md)
 - [The fixture and the test tiers of 0.6.0](release-0.6.0.md)
+- [The checks before release 0.7.0](release-0.7.0.md)
 
 ## Model reviews
 
