@@ -142,7 +142,7 @@ func (r *Replica) decideWaiting() {
 
 // decideLocked queues proposal for the log, fails it, or tells it to wait.
 func (r *Replica) decideLocked(proposal *Proposal, request admission.Request) admission.Decision {
-	if failure := cmp.Or(r.checkPreconditionsLocked(proposal.command), r.checkEntrySize(proposal)); failure != nil {
+	if failure := cmp.Or(r.checkPreconditionsLocked(proposal.command), r.checkEntrySizeLocked(proposal)); failure != nil {
 		r.finishProposal(proposal, failure)
 		return admission.Decision{Action: admission.Refuse}
 	}
@@ -164,11 +164,11 @@ func (r *Replica) decideLocked(proposal *Proposal, request admission.Request) ad
 	return decision
 }
 
-// checkEntrySize refuses a command whose entry would wait for disk space, and so stop all others. A full disk
-// refuses the writes without a delete anyway.
-func (r *Replica) checkEntrySize(proposal *Proposal) *apierror.Error {
+// checkEntrySizeLocked refuses a command whose entry would wait for disk space, and so stop all others. Admission refuses
+// the writes without a delete anyway. If a majority has space, the wait instead moves the leadership there.
+func (r *Replica) checkEntrySizeLocked(proposal *Proposal) *apierror.Error {
 	size, maxSize := proposal.command.GetSize(), r.set.config.Disk.GetMaxEntryBytes()
-	if size <= maxSize || !proposal.request.HasDelete {
+	if size <= maxSize || !proposal.request.HasDelete || uint64(size) <= r.proposer.controller.GetPolicy().DiskWindow {
 		return nil
 	}
 	return apierror.New(apierror.Unavailable,

@@ -9,7 +9,7 @@ A frame holds all queued writes, and an entry several commands, so concurrent sm
 
 **Fix.** In that state, each of the three levels has a limit.
 
-- A leader refuses a command with a delete above seven eighths of a reserve file, and its error asks for smaller batches. The disk refuses other writes anyway.
+- A leader refuses a command with a delete above seven eighths of a reserve file [unless a majority has space](R1182-one-full-leader-refuses-mixed-batches.md), and its error asks for smaller batches. The disk refuses other writes anyway.
 - It combines commands only up to half a file.
 - The log divides its queue among frames of half a file. It divides one group's entries too, unless their write changes more of the group's state than the commit index.
 

@@ -1,12 +1,12 @@
 # R1182: a leader on a disk that root has filled refuses large batches with a delete
 
-**Status:** open. **Found by** a model tester of the fix of [H1022](H1022-large-batch-stops-deletes-on-root-filled-disk.md), which caused it.
+**Found by** a model tester of the fix of [H1022](H1022-large-batch-stops-deletes-on-root-filled-disk.md), which caused it.
 
 **Symptom.** Three unprivileged nodes ran on ext4, and root filled only the leader's disk. A batch of 100 puts of 3 KB and one delete got `UNAVAILABLE` for every operation, through 40 s of retries, in three of three runs.
 The same batch without the delete succeeded. So did the whole batch with 7b463c64 in three runs, and with 0.6.0 in one.
 
 **Cause.** `Replica.checkEntrySize` refuses by the leader's own disk. The leader hands over only when its reserve is low, and a refusal spends none of it, so no retry changes that.
 
-**Fix.** None was attempted, because it was found just before the release. The tester suggested to refuse only if the shard's disks count as full, or to hand the leadership over at such a refusal.
+**Fix.** It refuses only a command that does not fit the disks of the shard's majority either.
 
-**Test.** `r1182_one_full_leader_refuses_mixed_batches.py` is its expected-failure script.
+**Test.** `TestLeaderOnADiskThatRootHasFilledTakesLargeBatchesBesideAHealthyMajority`. The tester's script passed once.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,6 +41,11 @@ type loopDiskCluster struct {
 
 // startOnLoopDisk formats the disk with mkfsCommand. It skips the test if this process cannot mount one.
 func startOnLoopDisk(t *testing.T, mkfsCommand string, diskBytes int) *loopDiskCluster {
+	return startFirstNodeOnLoopDisk(t, mkfsCommand, diskBytes, 1)
+}
+
+// startFirstNodeOnLoopDisk gives each of nodeCount nodes a replica of every shard.
+func startFirstNodeOnLoopDisk(t *testing.T, mkfsCommand string, diskBytes, nodeCount int) *loopDiskCluster {
 	directory, err := os.MkdirTemp("", "lagbound-loop-disk")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
@@ -62,14 +68,15 @@ func startOnLoopDisk(t *testing.T, mkfsCommand string, diskBytes int) *loopDiskC
 		unprivilegedUserID))
 	require.NoError(t, err, "%s", output)
 
-	nodes := clustertest.NewCluster(t, localcluster.Config{NodeCount: 1, Binary: filepath.Join(directory, "start")})
+	nodes := clustertest.NewCluster(t, localcluster.Config{NodeCount: nodeCount})
 	node := nodes.GetNodes()[0]
+	node.Binary = filepath.Join(directory, "start")
 	node.DataDirectory, node.RunDirectory = filepath.Join(directory, "disk/data"), filepath.Join(directory, "run")
 	require.NoError(t, nodes.StartNodes())
 	config := nodes.GetClientConfig()
 	config.Timeout = clustertest.WaitTimeout
 	c := &testCluster{Cluster: nodes, t: t, client: clustertest.NewClient(t, config)}
-	_, err = c.Init(t.Context(), &lagboundv1.InitRequest{Replicas: 1, Shards: 2, Schema: &lagboundv1.Schema{
+	_, err = c.Init(t.Context(), &lagboundv1.InitRequest{Replicas: uint32(nodeCount), Shards: uint32(max(nodeCount, 2)), Schema: &lagboundv1.Schema{
 		Dimensions: dimensions,
 		Fields:     map[string]string{"title": "text", "tags": "keyword_list", "price": "int64", "expires_at": "int64"},
 	}})
@@ -365,4 +372,28 @@ func TestLargeBatchesStopNoDeleteOnADiskThatRootHasFilled(t *testing.T) {
 	}
 	writers.Wait()
 	require.NoError(t, errors.Join(errs...))
+}
+
+// R1182
+func TestLeaderOnADiskThatRootHasFilledTakesLargeBatchesBesideAHealthyMajority(t *testing.T) {
+	t.Parallel()
+	c := startFirstNodeOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes, 3)
+	c.waitForReserveFiles(60)
+	c.restartOnDiskThatRootHasFilled()
+	// Each of the three shards gets deletes, and more than a reserve file of puts.
+	var operations []*lagboundv1.Operation
+	for i := range 450 {
+		operations = append(operations,
+			&lagboundv1.Operation{Op: lagboundv1.OperationKind_OPERATION_KIND_DELETE, Id: fmt.Sprint("absent", i)},
+			&lagboundv1.Operation{
+				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Payload: `"` + strings.Repeat("x", 3000) + `"`,
+			})
+	}
+	// A node on a busy machine may seem slow, and then leads nothing.
+	name, deadline := c.GetNodes()[0].Name, time.Now().Add(20*time.Second)
+	isLeader := func(shard *lagboundv1.ShardStatus) bool { return shard.Leader == name }
+	for time.Now().Before(deadline) && !slices.ContainsFunc(c.getStatus().Shards, isLeader) {
+		time.Sleep(clustertest.PollInterval)
+	}
+	c.write(operations)
 }
