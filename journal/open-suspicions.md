@@ -45,6 +45,7 @@ A model tester of 0.7.0 noted these, and did not reproduce them. None loses data
 - `status` lists a node that needs over 500 ms for its report as down. A flood of other requests can take the memory that `status` needs.
 - Peer calls below 1 KiB have no memory reservation. Only their number is limited.
 - On an ext4 that root has filled, a replay must fit the reserve, and a frame above a reserve file that is being written at that moment waits for space.
+- In the simulation's profile `slow-short-stalls`, the slow leader [hands over only after the onset](bugs/H1220-quota-stalls-between-ticks.md#open-stalls-near-the-limit) in 4 of 144 seeds. Any change of the schedule selects other seeds. It was not seen on node processes.
 - A stopped leader delays the Go client's writes by 1.2 s, [about twice an election](onset-of-slowness.md).
 - A node or client that sheds writes [also sheds the repeats](bugs/R879-repeat-needs-admission.md) of applied ones.
 - An unavailable shard [postpones the next scheduled purge](bugs/R880-update-waits-for-every-shard.md).

@@ -21,6 +21,17 @@ An idle node still samples at its ticks.
 **Result.** On f04775a4 with the fix, all 48 seeds pass, and the leader hands over after 0.5 to 1.4 s: 1.2 s in seed 1, and 0.9 s in seed 26.
 The fix changes the schedules too, so the evidence for the cause is the unit test, and the samples that seed 1 printed.
 
+On 26973578 with the fix, all ten `slow-*` profiles pass seeds 1 to 24.
+
 **Cost.** A busy node has 16 more timer wake-ups a second. Their processor time was not measured.
 
 **Test.** `TestThrottledNodeIsSlowAtEveryPhaseOfItsQuota`, which fails if the samples have the period of the ticks. `TestIdleNodeWakesOnlyForItsTicks`.
+
+## Open: stalls near the limit
+
+The profile `slow-short-stalls` stops the leader for 20 ms of every 27. It fails in 4 of 144 seeds (39, 52, 94 and 96), in which the handover takes 10.0 to 12.6 s. Before the fix, 2 of 24 failed.
+Its samples are right: the mean wait is 7.4 ms, and the sum of the delays exceeds the peers' by about 1.25 times the limit. So the score needs about 7 s, with a wide spread.
+Simulated work takes no time, so no queue forms. [Node processes](../slowness-by-time.md#measurements) were found slow after 1.4 s under such stalls, in one run of an earlier build.
+
+Counting the lateness twice made all of 48 seeds pass, with a handover after 1.3 to 3.0 s. In the unit test of three nodes that stall equally, one was slow or outranked in 52 of 1,800 samples, instead of 49.
+That was not kept. It halves the lateness at which any machine becomes slow, and its effect on the leaderships of real, busy machines was not measured.
