@@ -17,6 +17,8 @@ The runs used five cores of a 32-core AMD EPYC VM, at load averages of 150 to 32
 | `features/full_disk_linux_test.go` | The same assertions, and one more case of the purge. That test waits for the whole reserve instead of half, so it no longer covers a reserve that is still growing. |
 | `writeUnlessFull`, `TestClientOfThePreviousReleaseWorks`, and the skips in CI | Stricter. |
 | The Python tests, and `previous-tests.patch` | As strict. Each timeout under test keeps its relation to the delay. The queries that needed recent writes had no right to them, and are now strong. |
+| `TestAnnouncedSchemaMayComeFromAnotherNode` | It follows the longer wait of R681, with the same tolerance after the discovery. |
+| `slowness/stalls_test.go` | The same assertions. Its machines follow the new sampling of H1220. |
 | The others | They follow a changed name, signature or limit, or only gain cases. |
 
 The changes of the known bugs' scripts were read only in part.
@@ -40,3 +42,7 @@ No test failed by chance. Two races were found by reading, and removed from `ope
 
 - Three tests ran `resume` as soon as two nodes had started. It succeeds without a node that it cannot reach yet, and that node then waits forever. They now wait until each node lacks only the third.
 - The test of H1181 took readiness as proof of a handshake, which a node awaits only for 20 ticks. It now also waits until every replica serves and is verified.
+
+The new tests with node processes ran 10 times each, as did the changed ones of reboots, of the purge and of the previous client. Those of waivers ran 20 times.
+The new tests outside `test/` ran at least 3 times under the race detector with the tag `invariants`, and the doubtful ones 20 to 100 times without it. The Python tests and the new simulation were only read.
+The test of R1182 waits at most 20 s for its node to lead a shard, and shows nothing if it leads none. The tests of R681, R1182, H1183 and H1220 were not run against unfixed code in this review.
