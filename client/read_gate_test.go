@@ -94,7 +94,7 @@ func TestReadsOfSeveralIDsWaitInTheClientOnlyForTheStalledShard(t *testing.T) {
 		{GrpcAddress: node.address},
 		{FirstHash: max(record.NewKey("stalled").Hash(), record.NewKey("other").Hash()), GrpcAddress: node.address},
 	}
-	client := newTestClient(t, Config{Timeout: time.Hour}, node.address)
+	client := newTestClient(t, Config{Timeout: time.Hour, RetryBudget: 4 * record.MaxCallsPerConnection}, node.address)
 	request := &lagboundv1.ReadRequest{Ids: []string{"other", "stalled"}}
 	require.Eventually(t, func() bool { return len(client.router.getTable(routeTTL)) == 2 }, time.Minute, time.Millisecond)
 	var readers sync.WaitGroup

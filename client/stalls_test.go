@@ -91,7 +91,8 @@ func TestReadsOfAStalledShardWaitInTheClient(t *testing.T) {
 	store.routes = []*lagboundv1.Route{
 		{GrpcAddress: node.address}, {FirstHash: max(stalledHash, otherHash), GrpcAddress: node.address},
 	}
-	client := newTestClient(t, Config{}, node.address)
+	// At the release, the waiting reads may exceed the endpoint's limit. Beyond the budget, they would not be retried.
+	client := newTestClient(t, Config{RetryBudget: 4 * record.MaxCallsPerConnection}, node.address)
 	stalled := &lagboundv1.GetRequest{Id: "stalled"}
 	require.Eventually(t, func() bool { return client.listReadGates(stalled) != nil }, time.Minute, time.Millisecond)
 	var readers sync.WaitGroup
