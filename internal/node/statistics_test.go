@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,8 +45,13 @@ func TestTermStatisticsWithoutSpaceStopNoDelete(t *testing.T) {
 	putContext, endPut := context.WithCancel(ctx)
 	defer endPut()
 	log := messageWatcher{"the term statistics were not saved", make(chan struct{}, 1)}
+	// Run does not wait for the write of the statistics, which may still be adding reserve files.
+	dataDirectory := t.TempDir()
+	defer func() {
+		assert.Eventually(t, func() bool { return os.RemoveAll(dataDirectory) == nil }, time.Minute, 10*time.Millisecond)
+	}()
 	config := Config{
-		Name: "n1", DataDirectory: t.TempDir(), RunDirectory: t.TempDir(), MemoryLimit: 256 << 20,
+		Name: "n1", DataDirectory: dataDirectory, RunDirectory: t.TempDir(), MemoryLimit: 256 << 20,
 		HTTPAddress: "127.0.0.1:1", GRPCAddress: "127.0.0.1:2", PeerAddress: "127.0.0.1:3",
 		Logger: slog.New(slog.NewTextHandler(log, nil)),
 		Listen: func(address *net.TCPAddr) (net.Listener, error) {
