@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -162,11 +161,15 @@ func (c *loopDiskCluster) waitForReserveFiles(fileCount int) {
 
 func (c *loopDiskCluster) restartOnDiskThatRootHasFilled() {
 	c.Kill()
+	c.fillDiskAsRoot()
+	c.restartNode()
+}
+
+func (c *loopDiskCluster) fillDiskAsRoot() {
 	// The second write takes the blocks that delayed allocation returns at the sync.
 	const script = `cat /dev/zero > "$0/other/file"; sync -f "$0"; cat /dev/zero >> "$0/other/file"`
 	output, err := exec.Command("sh", "-c", script, c.mountPoint).CombinedOutput()
 	require.Error(c.t, err, "%s", output)
-	c.restartNode()
 }
 
 // requireRemedies applies each remedy that the error of a full disk names.
@@ -379,7 +382,11 @@ func TestLeaderOnADiskThatRootHasFilledTakesLargeBatchesBesideAHealthyMajority(t
 	t.Parallel()
 	c := startFirstNodeOnLoopDisk(t, "mkfs.ext4", 2*loopDiskBytes, 3)
 	c.waitForReserveFiles(60)
-	c.restartOnDiskThatRootHasFilled()
+	c.fillDiskAsRoot()
+	c.waitUntil("the node has noticed root's use of its share", func() bool {
+		log, _ := os.ReadFile(c.GetNodes()[0].LogPath)
+		return strings.Contains(string(log), "goes to the file system's share for root")
+	})
 	// Each of the three shards gets deletes, and more than a reserve file of puts.
 	var operations []*lagboundv1.Operation
 	for i := range 450 {
@@ -388,12 +395,6 @@ func TestLeaderOnADiskThatRootHasFilledTakesLargeBatchesBesideAHealthyMajority(t
 			&lagboundv1.Operation{
 				Op: lagboundv1.OperationKind_OPERATION_KIND_PUT, Id: fmt.Sprint("m", i), Payload: `"` + strings.Repeat("x", 3000) + `"`,
 			})
-	}
-	// A node on a busy machine may seem slow, and then leads nothing.
-	name, deadline := c.GetNodes()[0].Name, time.Now().Add(20*time.Second)
-	isLeader := func(shard *lagboundv1.ShardStatus) bool { return shard.Leader == name }
-	for time.Now().Before(deadline) && !slices.ContainsFunc(c.getStatus().Shards, isLeader) {
-		time.Sleep(clustertest.PollInterval)
 	}
 	c.write(operations)
 }
