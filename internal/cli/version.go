@@ -7,7 +7,7 @@ import (
 )
 
 // version is that of the newest section of CHANGELOG.md.
-const version = "0.6.0"
+const version = "0.7.0"
 
 type versionCommand struct{}
 

@@ -159,6 +159,7 @@ func (w *fixtureWriter) restartNode() {
 func (w *fixtureWriter) createSchema() {
 	w.runCommand("init", "--replicas=1", "--metric=l2",
 		"--shards", strconv.Itoa(shardCount-1), "--dimensions", strconv.Itoa(dimensions))
+	w.runCommand("text", "set", "--language=en", "--synonyms=blazer,jacket")
 	for _, field := range []string{
 		"brand keyword", "sizes keyword_list", "rating float64", "promoted bool", "listed_at timestamp",
 		"location geo_point", "title text --weight=3 --mean-length=4", "description text", "notes text",
@@ -166,7 +167,6 @@ func (w *fixtureWriter) createSchema() {
 		w.runCommand(strings.Fields("index add " + field)...)
 	}
 	w.runCommand("index", "drop", "seller")
-	w.runCommand("text", "set", "--language=en", "--synonyms=blazer,jacket")
 	// These leave an omitted field in the text index, and a count of repeated adds, in the metadata.
 	w.runCommand("index", "drop", "notes")
 	w.runCommand("index", "drop", "brand")
