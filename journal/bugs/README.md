@@ -797,3 +797,4 @@
 - [H1220: a leader under a processor quota kept its leaderships for 13 s](H1220-quota-stalls-between-ticks.md)
 - [R1182: a leader on a disk that root has filled refuses large batches with a delete](R1182-one-full-leader-refuses-mixed-batches.md)
 - [H1183: a restart of the process renews a waiver that had ended](H1183-restart-renews-an-ended-waiver.md)
+- [R1250: waiting administrative calls locked out `resume`, `recover` and cancellations](R1250-waiting-calls-lock-out-remedies.md)

@@ -133,9 +133,14 @@ func (l *Limiter) AdmitSecondaryRead(ctx context.Context) (*Reservation, error) 
 }
 
 // AdmitAdministrative is Admit for a Control request that changes the cluster, or verifies it.
-// It limits their number to what administrativeShare covers.
-func (l *Limiter) AdmitAdministrative(ctx context.Context) (*Reservation, error) {
-	if limit := l.getShare(administrativeShare) / (callBytes + initialBytes); l.administrativeCount.Add(1) > limit {
+// It limits their number to what administrativeShare covers, and a quarter more for those that end the others' wait.
+func (l *Limiter) AdmitAdministrative(ctx context.Context, rpcName string) (*Reservation, error) {
+	limit := l.getShare(administrativeShare) / (callBytes + initialBytes)
+	switch rpcName {
+	case "Resume", "Recover", "Fork", "CancelPurge", "CancelUpdate", "AbortRestore":
+		limit += limit / 4
+	}
+	if l.administrativeCount.Add(1) > limit {
 		l.administrativeCount.Add(-1)
 		return nil, apierror.NewOverloaded(retryDelay, "the node has reached its limit of %d administrative calls", limit)
 	}

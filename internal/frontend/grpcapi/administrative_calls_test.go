@@ -71,6 +71,10 @@ func TestWaitingAdministrativeCallsHoldAnEighthOfTheRequestMemory(t *testing.T) 
 				}
 				_, err := client.Status(t.Context(), &lagboundv1.StatusRequest{})
 				require.NoError(t, err)
+				if protocol == "grpc" { // R1250
+					_, err = client.Resume(t.Context(), &lagboundv1.ResumeRequest{})
+					require.NotEqual(t, codes.ResourceExhausted, status.Code(err))
+				}
 				for range expectedCount {
 					service.resumed <- struct{}{}
 					require.False(t, <-results)

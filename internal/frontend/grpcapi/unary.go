@@ -150,7 +150,7 @@ func (m unaryMethod) admitCall(ctx context.Context, isSecondaryRead bool) (*infl
 		return m.server.limiter.AdmitSecondaryRead(ctx)
 	}
 	if m.class == inflight.Control && m.role >= auth.Write {
-		return m.server.limiter.AdmitAdministrative(ctx)
+		return m.server.limiter.AdmitAdministrative(ctx, m.rpcName)
 	}
 	if m.class == inflight.Write {
 		return m.server.limiter.Admit(ctx,

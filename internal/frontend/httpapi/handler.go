@@ -142,7 +142,7 @@ func (h *handler) dispatch(e *exchange) error {
 	}
 	e.class = route.class.ApplyElasticHeader(e.request.Header.Values(lagboundv1.ElasticHeader))
 	if e.class == inflight.Control && route.role >= auth.Write && route.rpcName != "" {
-		e.reservation, err = h.limiter.AdmitAdministrative(e.request.Context())
+		e.reservation, err = h.limiter.AdmitAdministrative(e.request.Context(), route.rpcName)
 	} else {
 		e.reservation, err = h.limiter.Admit(e.request.Context(), e.class)
 	}
