@@ -32,3 +32,22 @@ A model tester compared every record, delete marker and change with a model on 7
 - Three full nodes of 2 GiB ran updates, purges, a rebuild, a repair and a restore, at a peak of 1,953 MiB.
 
 That found [H1140](bugs/H1140-old-backup-command-loses-text-index.md) and [R1141](bugs/R1141-restore-omits-refused-text-settings.md).
+
+## What the release costs against 0.6.0
+
+d40c564e and e579a986 ran [the main job](cost-of-fixes-after-0.6.0.md) on three nodes, in three alternating pairs on 32 idle AMD EPYC cores. All twelve runs counted. Cells are the median CPU time in µs, and its range.
+
+| | 64 dimensions, 0.6.0 | 0.7.0 | 768 dimensions, 0.6.0 | 0.7.0 |
+|---|---|---|---|---|
+| loaded listing | 192 (186-209) | 190 (190-219) | 363 (348-371) | 346 (333-373) |
+| change | 259 (249-259) | 251 (245-279) | 355 (344-416) | 350 (348-350) |
+| search of the mix | 763 (762-766) | 721 (708-737) | 960 (929-1,047) | 911 (898-969) |
+| sorted query | 667 (663-674) | 621 (597-630) | 647 (636-712) | 589 (571-628) |
+
+A change takes 0.97 to 0.99 times the CPU time, and a search 0.94 to 0.95 times. These costs lie outside that job:
+
+| kind | cost |
+|---|---|
+| speed | [Large clusters](cost-of-speed-after-0.6.0.md) took 15% to 20% more CPU time for their lower latency, and saturated ones up to 27% more in the first seconds of a load. [Writes that yield to reads](bugs/R889-write-burst-gets-reads-refused.md) lose about 30% of a saturating burst. [The last run on 60 machines](where-the-time-goes.md#run-3-before-the-release-7b463c64) was much worse than the one before it, and the release has not run at that size. |
+| capacity | Text counts about a tenth more, and an English text index is [26% to 29% larger](cost-of-fixes-after-0.6.0.md#costs-outside-the-main-job). A node below about 240 MiB with over 512 replicas holds less (R111). |
+| availability | A reboot of at least half of a shard's voters waits for absent members that may have every key, and for any absent member until an upgrade is finalized. Counts with a text wait after the drop of a text field (R1008). A later witness stops nodes that were resumed without a voter. |

@@ -178,7 +178,7 @@ The load gained nothing: a create took 323 µs of CPU time.
 
 **It does not count**, for its search p99, and because 0.74% of the searches and 1.1% of the sorted queries were refused, nearly all in the burst. Nothing collapsed.
 There was no violation and no unresolved write, and the lag stayed under 4.4 s. Recall under load was at least 0.995 in each class.
-I stopped the drivers before the recall at rest and the read-back, to stay within the budget, and `verify` did not run.
+I stopped the drivers before the recall at rest and the read-back, to save machine time, and `verify` did not run.
 
 In the purge, an unfiltered search over HTTP took 77 ms at the median. Of that, 16 ms lay between client and node, 20 ms were the slowest node's scan (the median node's took 3.9), and 14 ms its slowest read of records.
 
@@ -205,7 +205,7 @@ These were 70 further machines of that kind, and none was left out. Their hosts 
 
 **This run is much worse than run 2, and it found a regression.** In the load, [H1070](bugs/H1070-bulk-load-replaces-slower-nodes.md) had five slower machines replaced for good, and a sixth in the burst.
 So the job began on 58 nodes without a spare. Zone 1 had 18 nodes for 20 copysets, and the shards of two copysets were split and scattered over it.
-H1070 is fixed, but the budget allowed no further run at this size. **The release's figures at full size are therefore unknown**, and this run cannot separate H1070 from the other changes or from its machines.
+H1070 is fixed, but no machines were left for a further run at this size. **The release's figures at full size are therefore unknown**, and this run cannot separate H1070 from the other changes or from its machines.
 
 ### Phases
 
@@ -248,7 +248,7 @@ The means include the five replaced machines, which were idle.
 | **all, 546 s** | 490, 6,967 | 82, **1,145** | | 133, 1,666 | 12, 82 | **2.9%** | **492,306** |
 
 **It does not count.** It refused 15% of the searches and 23% of the sorted queries. There was no violation and no unresolved write, the lag stayed under 4.4 s, and recall was at least 0.988 under load and 0.995 at rest.
-The tombstones had not returned to 0 within the 15 s that the budget allowed. Alone, and while replicas still moved, a search of the mix took 41 ms of CPU time, and a sorted query 30 ms.
+The tombstones had not returned to 0 within the 15 s that the run waited. Alone, and while replicas still moved, a search of the mix took 41 ms of CPU time, and a sorted query 30 ms.
 
 **One node caused most of the burst's refusals.** Its copyset had lost one member to H1070, and the other was slow. So it led nine shards, sent 75,000 packets a second,
 and refused 62% of all refused write calls. Nearly half of those were for `read_delay`, which did not keep its queries served. In the silent zone, the busiest nodes were of the two scattered copysets and of zone 1.

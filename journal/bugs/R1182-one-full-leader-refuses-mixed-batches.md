@@ -10,3 +10,6 @@ The same batch without the delete succeeded. So did the whole batch with 7b463c6
 **Fix.** It refuses only a command that does not fit the disks of the shard's majority either.
 
 **Test.** `TestLeaderOnADiskThatRootHasFilledTakesLargeBatchesBesideAHealthyMajority`. The tester's script passed once.
+
+**Cost (H1251).** The accepted entry can stop the full node's log, as it does in 0.6.0. If a healthy node then fails too, the shard's deletes stop, which the refusal had prevented.
+A model tester showed that in three of three runs. It needs two faults, and R1182 needed one, so the fix stays. That state belongs to [H1009](H1009-root-program-leaves-no-space-for-deletes.md).
