@@ -16,6 +16,7 @@ With deadlines instead of cancellations, the Go client had 4 of 173.
 **Cause.** `ClassifyTimeout` sees only a deadline. A canceled part shares its call with parts that go on, so the call stays open, and the resumed node applies that part.
 An HTTP client's timeout only closes its connection, so the nodes' combiner has the same fault.
 
-**Fix.** None was attempted, because it was found just before the release. Ending the whole call when one caller leaves was [rejected earlier](W960-timed-out-part-overwrites-the-next-write.md).
+**An attempt, which was not kept.** A build ended the whole call as soon as one caller left. In two runs of the script each, on a busy machine, it overwrote 530 and 429 of 1,920 writes, against 612 and 519.
+That is a small gain, and it gives the other callers [an unknown outcome](W960-timed-out-part-overwrites-the-next-write.md) for a neighbor's cancellation, which `TestCanceledPartEndsAlone` forbids.
 
 **Test.** `w1165_canceled_write_overwrites_the_next_write.py` is its expected-failure script, and shows the HTTP form. It sends its puts in bursts, because Python threads in a closed loop overwrote nothing in three runs.
