@@ -32,6 +32,13 @@ A model tester compared every record, delete marker and change with a model on 7
 - Three full nodes of 2 GiB ran updates, purges, a rebuild, a repair and a restore, at a peak of 1,953 MiB.
 
 That found [H1140](bugs/H1140-old-backup-command-loses-text-index.md) and [R1141](bugs/R1141-restore-omits-refused-text-settings.md).
+Another tester repeated the upgrade and rollback on ef08f18f, with ordinary nodes and with full memory, and opened the data and a backup of each of the four releases. All ten runs passed. Full disks were not repeated.
+With a heavily inflected corpus, a 128 MiB node held about 5,750 records with the new text index, against 12,500 in 0.6.0.
+
+## The known bugs' scripts
+
+Of the 103 scripts for the bugs of 0.6.0, 95 passed on 1af269d7, and H368 on f9b0d1f8. L524, H445 and H446 show their known issues. Three need nodes of 0.5.0, and pass with those of 0.6.0 instead.
+H470 failed beside four other scripts on three cores, and passed alone.
 
 ## What the release costs against 0.6.0
 
