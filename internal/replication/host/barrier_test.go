@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lagbound/lagbound/internal/replication/replica"
@@ -70,6 +71,9 @@ func TestBarrierAsksAgainAfterAMembershipChange(t *testing.T) {
 	c.moveLeader(1)
 	c.requireAgreement(threeNodes)
 	c.start(4)
+	// A late response to the first request could answer the second. So only the leader responds.
+	c.block(2, 3)
+	c.block(3, 2)
 	g, applyMutex := c.getGroup(2), &c.getProcess(2).getMachine().applyMutex
 	applyMutex.Lock()
 	c.setTarget([]nodeID{1, 2, 3, 4}, nil, 1)
@@ -80,6 +84,8 @@ func TestBarrierAsksAgainAfterAMembershipChange(t *testing.T) {
 		return isKnown && g.GetStatus().CommitIndex >= c.getGroup(1).GetStatus().CommitIndex
 	})
 	c.isolate(2)
+	c.waitUntil("the leader's stream has ended", func() bool { return g.GetStatus().Leader == 0 })
+	assert.Zero(t, g.countBarriersInFlight())
 	applyMutex.Unlock()
 	c.waitUntil("the barrier is in flight again", func() bool { return g.countBarriersInFlight() == 1 })
 	require.False(t, joined.IsDone())
