@@ -10,6 +10,23 @@ There was also a partition, a pause, and a machine with 60 disk operations a sec
 
 **It passed,** with 215,592 acknowledged writes, 44,910 key reads, 46,338 answered queries and 258 backups. No shard was without writes for more than 3.7 s, and no node logged an error.
 
+## The last independent check
+
+A model tester who wrote none of the code recorded 22 histories, with 1,268,278 write operations, on 3, 5 and 15 node processes. Six ran on the release's code, and the others lacked only the fix of R1250.
+The faults were kills, pauses, partitions, power losses of a node, a zone and all nodes, empty, old, full and frozen disks, and slow nodes. They ran beside splits, decommissions, schema changes and an upgrade.
+
+**There was no loss and no wrong answer.** The checker found all of 65 planted corruptions. Its one alarm was a feed cursor that expired after all three disks had been full, which the manual allows.
+
+| rule, on 15 nodes of a busy machine | result |
+|---|---|
+| An outage costs only its share. | No request to a healthy shard failed. The p99 of puts was 1 to 2.7 times the baseline, and once 6 times, so the bound of 2 is not shown. Beside paused nodes, `allow_partial` kept a p99 of 238 to 515 ms in four of six trials, for an unknown cause. |
+| A slow machine is no worse than a dead one. | It holds after 4 s for stalls of 100 ms to 2 s, a slow disk and a slow link. It fails for [stalls of 20 ms](bugs/R1230-short-stalls-keep-leaderships.md). A trial with stalls of 5 s was inconclusive. |
+| The loss of a zone stops no shard. | No shard had a gap of over 4 s, also during moves and splits. |
+| The cluster serves again after a power loss. | It did within about 3 s in two trials with a slow node, and never advised `resume`. |
+
+Once, a shard had no leader for 7 s after three faults within 1.1 s, until its third node returned. The vote floor probably explains that.
+The check did not cover the Python client, TLS, the expiry, clock jumps, typos or suggestions.
+
 ## The long tier
 
 The whole tier ran once on 7b463c64, with its default seeds, on a machine with a load average above 100. It took 76 minutes, and four tests failed.
@@ -58,3 +75,16 @@ A change takes 0.97 to 0.99 times the CPU time, and a search 0.94 to 0.95 times.
 | speed | [Large clusters](cost-of-speed-after-0.6.0.md) took 15% to 20% more CPU time for their lower latency, and saturated ones up to 27% more in the first seconds of a load. [Writes that yield to reads](bugs/R889-write-burst-gets-reads-refused.md) lose about 30% of a saturating burst. [The last run on 60 machines](where-the-time-goes.md#run-3-before-the-release-7b463c64) was much worse than the one before it, and the release has not run at that size. |
 | capacity | Text counts about a tenth more, and an English text index is [26% to 29% larger](cost-of-fixes-after-0.6.0.md#costs-outside-the-main-job). A node below about 240 MiB with over 512 replicas holds less (R111). |
 | availability | A reboot of at least half of a shard's voters waits for absent members that may have every key, and for any absent member until an upgrade is finalized. Counts with a text wait after the drop of a text field (R1008). A later witness stops nodes that were resumed without a voter. |
+
+## Tests that failed by chance
+
+Two full runs of CI on a busy machine failed these tests once each.
+
+| test | cause | change |
+|---|---|---|
+| `TestSlowMachineIsNoWorseThanAStoppedOne` | H1220 | The product is fixed. |
+| `TestTermStatisticsWithoutSpaceStopNoDelete` | A background write still added reserve files while the test removed its directory. | The removal is repeated. |
+| `TestReadsOfAStalledShardWaitInTheClient` | It has more calls than the retry budget, so a refusal at the endpoint's limit was final. | It has a larger budget. |
+| `TestBarrierAsksAgainAfterAMembershipChange` | By reading, a late response to the first request answered the second, which is valid. That was not reproduced. | Only the leader responds, and the test waits for the end of its stream. |
+
+No second reader has checked the last three changes.

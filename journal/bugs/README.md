@@ -798,3 +798,4 @@
 - [R1182: a leader on a disk that root has filled refuses large batches with a delete](R1182-one-full-leader-refuses-mixed-batches.md)
 - [H1183: a restart of the process renews a waiver that had ended](H1183-restart-renews-an-ended-waiver.md)
 - [R1250: waiting administrative calls locked out `resume`, `recover` and cancellations](R1250-waiting-calls-lock-out-remedies.md)
+- [R1230: a node that stalls for 20 ms of every 27 keeps its leaderships (open)](R1230-short-stalls-keep-leaderships.md)
